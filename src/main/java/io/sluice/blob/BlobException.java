@@ -1,0 +1,32 @@
+package io.sluice.blob;
+
+import org.jspecify.annotations.Nullable;
+
+/** A failed store request, sorted by what its caller may conclude. */
+public final class BlobException extends RuntimeException {
+    public enum Kind {
+        /** 404: no such key or upload. */
+        NOT_FOUND,
+        /** 412: this request changed nothing. An earlier attempt may have. */
+        CONDITION_FAILED,
+        /** 503 SlowDown: this request changed nothing. */
+        THROTTLED,
+        /** Any other 4xx but 409, such as bad credentials or a missing bucket. It changed nothing. */
+        REFUSED,
+        /** The local disk failed while the body was read or written. */
+        LOCAL,
+        /** A timeout, closed connection, cut body, 409 or 5xx. A write may have landed, or may land later. */
+        UNKNOWN
+    }
+
+    private final Kind kind;
+
+    public BlobException(Kind kind, String message, @Nullable Throwable cause) {
+        super(message, cause, false, false);
+        this.kind = kind;
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+}

@@ -1,0 +1,89 @@
+package io.sluice.blob;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The S3 requests that Sluice uses. Each call is exactly one request, is never retried, never blocks its caller and
+ * always completes. Futures fail with {@link BlobException}; cancelling one abandons its request.
+ */
+public interface BlobStore {
+    CompletableFuture<Blob> get(String key);
+
+    /** Streams a range into the sink, on a thread that may block. After a failure the sink holds a prefix. */
+    CompletableFuture<Void> read(String key, long offset, long length, Sink sink);
+
+    /** Returns the new ETag. */
+    CompletableFuture<String> put(String key, Body body, Condition condition);
+
+    /** Up to 1,000 keys. Missing keys count as deleted; a failure of any one key fails the call. */
+    CompletableFuture<Void> delete(List<String> keys);
+
+    /** One page in key order. It may be out of date, so nothing that safety needs may come from it. */
+    CompletableFuture<Page> list(String prefix, @Nullable String continuation);
+
+    /** Returns the upload's id. */
+    CompletableFuture<String> startUpload(String key);
+
+    /** Parts count from 1. Returns the part's ETag. */
+    CompletableFuture<String> uploadPart(Upload upload, int partNumber, Body body);
+
+    CompletableFuture<Void> completeUpload(Upload upload, List<String> partEtags);
+
+    CompletableFuture<Void> abortUpload(Upload upload);
+
+    /** Up to 1,000 unfinished uploads in the whole bucket. */
+    CompletableFuture<List<Upload>> listUploads();
+
+    record Blob(byte[] bytes, String etag) {}
+
+    record Entry(String key, long length) {}
+
+    record Page(List<Entry> entries, @Nullable String continuation) {}
+
+    record Upload(String key, String id) {}
+
+    /** Where a download goes. An IOException from it fails the request as {@link BlobException.Kind#LOCAL}. */
+    @FunctionalInterface
+    interface Sink {
+        void accept(byte[] bytes, int offset, int length) throws IOException;
+    }
+
+    /** What an upload sends. It can be opened any number of times. */
+    interface Body {
+        long length();
+
+        InputStream open() throws IOException;
+
+        static Body of(byte[] bytes) {
+            return new Body() {
+                @Override
+                public long length() {
+                    return bytes.length;
+                }
+
+                @Override
+                public InputStream open() {
+                    return new ByteArrayInputStream(bytes);
+                }
+            };
+        }
+    }
+
+    sealed interface Condition {
+        Condition NONE = new None();
+        Condition ABSENT = new Absent();
+
+        record None() implements Condition {}
+
+        /** {@code If-None-Match: *}. */
+        record Absent() implements Condition {}
+
+        /** {@code If-Match}. */
+        record Matches(String etag) implements Condition {}
+    }
+}

@@ -1,0 +1,14 @@
+package io.sluice.cluster;
+
+import java.util.function.Consumer;
+
+/** This node's view of the cluster. Any thread may call it, and no call blocks. */
+public interface ClusterView {
+    String localNode();
+
+    /** The newest layout that has reached this node. */
+    Layout layout();
+
+    /** The listener runs after each new layout, and must not block. */
+    void onChange(Consumer<Layout> listener);
+}

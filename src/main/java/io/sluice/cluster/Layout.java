@@ -1,0 +1,62 @@
+package io.sluice.cluster;
+
+import io.sluice.common.ShardId;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's current orders.
+ *
+ * @param epoch rises with each new controller; 0 until this node has heard from one
+ * @param version rises with each change within an epoch
+ */
+public record Layout(
+        long epoch,
+        long version,
+        String controller,
+        SortedMap<String, Member> nodes,
+        SortedMap<ShardId, Assignment> shards) {
+    public static final Layout NONE = new Layout(0, 0, "", new TreeMap<>(), new TreeMap<>());
+
+    /**
+     * A node. One that is absent for a short while stays here, with its copies, as not alive.
+     *
+     * @param requestShare the store requests a second that it may use
+     */
+    public record Member(
+            String name,
+            String zone,
+            String httpUrl,
+            String transportAddress,
+            boolean alive,
+            boolean draining,
+            double requestShare) {}
+
+    /**
+     * Where one shard belongs.
+     *
+     * @param primary the node that should hold it, or null while there is none to choose
+     * @param replacesTerm the order is void once the owner record's term is higher, so that a late duplicate cannot
+     *     depose a successor. The node then reports that term, and the controller may repeat the order with it.
+     * @param handOver whether to wait for the present owner's release, and not seal its writer. A primary releases a
+     *     shard as soon as it sees that it is no longer the one named.
+     * @param replicas every other node with a copy, loading or not
+     * @param loading those replicas that have not yet served since they were added or their node started
+     */
+    public record Assignment(
+            @Nullable String primary,
+            long replacesTerm,
+            boolean handOver,
+            List<String> replicas,
+            List<String> loading) {
+        /** Every node with a copy, the primary's first. */
+        public List<String> copies() {
+            return primary == null
+                    ? replicas
+                    : Stream.concat(Stream.of(primary), replicas.stream()).toList();
+        }
+    }
+}

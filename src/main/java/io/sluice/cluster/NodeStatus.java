@@ -1,0 +1,62 @@
+package io.sluice.cluster;
+
+import io.sluice.common.CheckpointId;
+import io.sluice.common.ShardId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node's replication side reports about itself.
+ *
+ * @param storeFailingMillis for how long its store requests have all failed or hung. A 503 SlowDown is not a failure.
+ * @param storedShards shards with a folder on its disk, assigned or not
+ * @param requestsPerSecond its store requests over the last few seconds
+ */
+public record NodeStatus(
+        long storeFailingMillis,
+        long freeDiskBytes,
+        long totalDiskBytes,
+        double requestsPerSecond,
+        List<ShardId> storedShards,
+        List<CopyStatus> copies,
+        List<PrimaryStatus> primaries) {
+
+    /**
+     * One searchable copy; a primary's node has one too.
+     *
+     * @param applied {@link CheckpointId#NONE} until it has caught up once
+     * @param latest the newest checkpoint that it knows of
+     * @param serving false while it refuses searches
+     * @param lagMillis for how long it has known of a checkpoint that it has not applied
+     * @param bytesFetched a running total, so that slowness can be told from lack of progress
+     * @param failure why its disk keeps it out of service, or null
+     */
+    public record CopyStatus(
+            ShardId shard,
+            CheckpointId applied,
+            CheckpointId latest,
+            boolean serving,
+            long lagMillis,
+            long sizeBytes,
+            long bytesBehind,
+            long bytesFetched,
+            @Nullable String failure) {}
+
+    /**
+     * A shard that this node holds as primary or is ordered to.
+     *
+     * @param term the highest owner term that it has seen, which is its own while it is active
+     */
+    public record PrimaryStatus(
+            ShardId shard, PrimaryState state, long term, CheckpointId published, int mergesInFlight) {}
+
+    public enum PrimaryState {
+        TAKING_OVER,
+        ACTIVE,
+        RELEASING,
+        /** The owner's term is above the order's. The node waits for a new order. */
+        ORDER_VOID,
+        /** Its disk or index failed. Another node should take it; this one tries again if given a new order. */
+        FAILED
+    }
+}

@@ -1,0 +1,17 @@
+package io.sluice.index;
+
+import io.sluice.common.CheckpointId;
+import org.apache.lucene.index.DirectoryReader;
+
+/** One published checkpoint of one shard, open for reading. Whoever acquires it closes it, once. */
+public interface ShardView extends AutoCloseable {
+    CheckpointId checkpoint();
+
+    long maxSeqNo();
+
+    /** The same instance for every view of this checkpoint. Segments keep their core cache key across checkpoints. */
+    DirectoryReader reader();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,27 @@
+package io.sluice.shard;
+
+import java.io.IOException;
+
+/** The writing side of one shard for one term. It refuses requests until {@link #start}. */
+public interface Primary {
+    /** Called once the term's first checkpoint is published. It does not block. */
+    void start();
+
+    /**
+     * Whether a capture would differ from the last one, through writes or merges. It is true from before an operation
+     * is appended to the log, and true before the first capture. It does not block.
+     */
+    boolean changed();
+
+    /** Flushes, and returns a snapshot with every record appended before the call. Only one runs at a time. */
+    Capture capture() throws IOException;
+
+    /** Waits for requests being applied, and refuses all later ones, reads too. */
+    void stop();
+
+    /** Stops, abandons merges and drops whatever was not published. */
+    void close() throws IOException;
+
+    /** A snapshot whose files stay readable until it is released. */
+    record Capture(Snapshot snapshot, Runnable release) {}
+}

@@ -1,0 +1,33 @@
+package io.sluice.shard;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What replication offers a {@link Primary}. Any thread may call it, and no call blocks. Futures complete on threads
+ * that must not be kept busy, and fail with {@link DeposedException} when the outcome is unknown.
+ */
+public interface PrimaryLink {
+    /** Throws a 429 while the log is full or checkpoints are not being published. Call it before applying a write. */
+    void admit();
+
+    /** Completes once the record and all before it are in the remote log. Call it in the order of applying. */
+    CompletableFuture<Void> append(byte[] record);
+
+    /** Completes once all records so far are stored, and the log was unsealed at some instant after this call. */
+    CompletableFuture<Void> confirm();
+
+    /**
+     * Completes once every copy that may serve has the operation.
+     *
+     * @param publishNow whether to publish at once, and not wait for the next refresh. It then also covers every other
+     *     change so far, such as a finished merge.
+     */
+    CompletableFuture<Void> awaitVisible(long seqNo, boolean publishNow);
+
+    /** Completes when a merged segment may enter a snapshot. A large one is on the replicas by then. */
+    CompletableFuture<Void> admitMerge(List<IndexFile> segment);
+
+    /** Reports that the index is broken, as after a disk error. The shard is taken over again from the bucket. */
+    void fail(Throwable cause);
+}
