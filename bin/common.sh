@@ -1,0 +1,32 @@
+# shellcheck shell=bash
+# Shared by the project's scripts.
+
+fail() {
+  echo "sluice: $*" >&2
+  exit 1
+}
+
+is_jdk_25() {
+  [[ -x $1/bin/java ]] && grep -qsE '^JAVA_VERSION="25[".]' "$1/release"
+}
+
+# Exports JAVA_HOME for a JDK 25, and returns non-zero if there is none. The default java is often older.
+find_jdk() {
+  local candidate on_path
+  on_path=$(readlink -f "$(command -v java)" 2>/dev/null) || on_path=
+  for candidate in "${JAVA_HOME:-}" "${on_path%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* /Library/Java/JavaVirtualMachines/*/Contents/Home \
+    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home "${root:?}/.tools/jdk/lib/jvm"; do
+    if is_jdk_25 "$candidate"; then
+      export JAVA_HOME=$candidate
+      return 0
+    fi
+  done
+  return 1
+}
+
+require_jdk() {
+  find_jdk || fail "JDK 25 was not found in JAVA_HOME, on the PATH or in the usual folders.
+Install one (https://adoptium.net, 'sdk install java 25-tem' or 'apt install openjdk-25-jdk'),
+and set JAVA_HOME if it lands somewhere unusual."
+}

@@ -1,0 +1,65 @@
+package io.sluice.cli;
+
+import io.sluice.common.Failures;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point behind {@code bin/sluice}. The process exits when its command returns, so servers block. */
+@Command(
+        name = "sluice",
+        description = "A search cluster whose replicas pull Lucene segments from a blob store.",
+        version = "Sluice 0.1.0",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private static final Logger LOG = LoggerFactory.getLogger(Main.class);
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(commandLine().execute(arguments));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .registerConverter(Duration.class, new DurationConverter())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((mistake, _) -> reportMistake(mistake))
+                .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+    }
+
+    private static int reportMistake(ParameterException mistake) {
+        CommandLine command = mistake.getCommandLine();
+        String name = command.getCommandSpec().qualifiedName();
+        command.getErr().printf("%s: %s (see '%s --help')%n", name, mistake.getMessage(), name);
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception failure, CommandLine command) {
+        Throwable cause = Failures.unwrap(failure);
+        // These are bugs, where the trace is the message.
+        if (cause instanceof NullPointerException || cause.getMessage() == null) LOG.error("unexpected failure", cause);
+        command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), describe(cause));
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    private static String describe(Throwable failure) {
+        // The message of a file system's exception is often the bare path.
+        boolean needsType = failure.getMessage() == null || failure instanceof java.nio.file.FileSystemException;
+        String text = needsType ? failure.toString() : String.valueOf(failure.getMessage());
+        Throwable cause = failure.getCause();
+        return cause == null || text.contains(String.valueOf(cause.getMessage()))
+                ? text
+                : text + ": " + describe(cause);
+    }
+}
