@@ -1,0 +1,14 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.apache.lucene.index.IndexableField;
+
+/** What {@link DocumentParser} made of a source. */
+public sealed interface ParsedDocument {
+    /** The caller may add its own fields to the list. */
+    record Fields(List<IndexableField> fields) implements ParsedDocument {}
+
+    /** The source has new fields. Store {@link Schema#mergeDynamic} of the addition, then parse it again. */
+    record NeedsMapping(ObjectNode addition) implements ParsedDocument {}
+}

@@ -1,0 +1,6 @@
+package io.sluice.query;
+
+import org.apache.lucene.search.Query;
+
+/** A query for one schema. If it depends on the clock, the same JSON may later mean another query. */
+public record CompiledQuery(Query query, boolean usesNow) {}

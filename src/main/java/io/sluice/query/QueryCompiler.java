@@ -1,0 +1,13 @@
+package io.sluice.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.mapping.Schema;
+
+/** Compiles one query. */
+public final class QueryCompiler {
+    private QueryCompiler() {}
+
+    public static CompiledQuery compile(Schema schema, JsonNode query, long nowMillis) {
+        throw new UnsupportedOperationException();
+    }
+}
