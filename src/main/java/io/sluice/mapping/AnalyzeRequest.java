@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code _analyze} call. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class AnalyzeRequest {
     private AnalyzeRequest() {}
 

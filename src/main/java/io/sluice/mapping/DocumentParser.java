@@ -1,6 +1,7 @@
 package io.sluice.mapping;
 
 /** Turns a document's source into Lucene fields. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class DocumentParser {
     private DocumentParser() {}
 

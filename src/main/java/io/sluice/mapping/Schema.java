@@ -6,6 +6,7 @@ import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an index's mapping, compiled. Immutable. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Schema {
     private Schema() {}
 

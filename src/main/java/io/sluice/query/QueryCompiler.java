@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Schema;
 
 /** Compiles one query. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class QueryCompiler {
     private QueryCompiler() {}
 
