@@ -1,0 +1,102 @@
+package io.sluice.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.common.SluiceException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Names, aliases, wildcards and {@code -exclusions}, with the options that say what may be missing.
+ *
+ * @param parts none for every index
+ * @param expandWildcards false if wildcards are to match nothing
+ */
+public record IndexExpression(
+        List<String> parts, boolean ignoreUnavailable, boolean allowNoIndices, boolean expandWildcards) {
+    /** Declare these on a route that uses {@link #of(RestRequest)}. */
+    public static final List<String> PARAMS = List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+
+    public IndexExpression {
+        parts = parts.isEmpty() || parts.equals(List.of("_all")) ? List.of("*") : List.copyOf(parts);
+    }
+
+    public static IndexExpression of(List<String> parts) {
+        return new IndexExpression(parts, false, true, true);
+    }
+
+    /** From the {@code index} variable and {@link #PARAMS}. */
+    public static IndexExpression of(RestRequest request) {
+        return of(request.list("index")).withOptions(request);
+    }
+
+    /** With each option that the request gives in place of this one's. */
+    public IndexExpression withOptions(RestRequest request) {
+        return new IndexExpression(
+                parts,
+                request.flag("ignore_unavailable", ignoreUnavailable),
+                request.flag("allow_no_indices", allowNoIndices),
+                request.has("expand_wildcards") ? expands(request.list("expand_wildcards")) : expandWildcards);
+    }
+
+    /** Every index is open and none is hidden, so only {@code open} and {@code all} select anything. */
+    private static boolean expands(List<String> states) {
+        for (String state : states) {
+            if (!List.of("open", "closed", "hidden", "none", "all").contains(state)) {
+                throw SluiceException.illegalArgument("No valid expand wildcard value [" + state + "]");
+            }
+        }
+        return states.contains("open") || states.contains("all");
+    }
+
+    /** The indices, in name order. Throws {@code index_not_found} for what is missing and may not be. */
+    public List<IndexTarget> targets(Catalog catalog) {
+        SortedMap<String, IndexTarget> found = new TreeMap<>();
+        boolean wildcardSeen = false;
+        for (String part : parts) {
+            if (part.startsWith("_")) {
+                throw new SluiceException(
+                        400,
+                        "invalid_index_name_exception",
+                        "Invalid index name [" + part + "], must not start with '_'.");
+            }
+            boolean excludes = wildcardSeen && part.startsWith("-");
+            String name = excludes ? part.substring(1) : part;
+            boolean wildcard = Wildcards.isPattern(name);
+            wildcardSeen |= wildcard;
+            List<IndexTarget> matches = wildcard && !expandWildcards ? List.of() : matching(catalog, name);
+            if (matches.isEmpty() && !excludes && !(wildcard ? allowNoIndices : ignoreUnavailable)) {
+                throw SluiceException.indexNotFound(name);
+            }
+            for (IndexTarget match : matches) {
+                if (excludes) found.remove(match.index().name());
+                else found.merge(match.index().name(), match, IndexTarget::union);
+            }
+        }
+        if (found.isEmpty() && !allowNoIndices) throw SluiceException.indexNotFound(String.join(",", parts));
+        return List.copyOf(found.values());
+    }
+
+    public List<IndexMetadata> indices(Catalog catalog) {
+        return targets(catalog).stream().map(IndexTarget::index).toList();
+    }
+
+    /** Each way in which the name or pattern reaches an index. */
+    static List<IndexTarget> matching(Catalog catalog, String pattern) {
+        IndexMetadata named = catalog.indices().get(pattern);
+        if (named != null) return List.of(new IndexTarget(named, List.of()));
+        List<IndexTarget> matches = new ArrayList<>();
+        for (IndexMetadata index : catalog.indices().values()) {
+            if (Wildcards.matches(pattern, index.name())) matches.add(new IndexTarget(index, List.of()));
+            for (Map.Entry<String, JsonNode> alias : index.aliases().properties()) {
+                if (Wildcards.matches(pattern, alias.getKey()))
+                    matches.add(new IndexTarget(index, List.of(alias.getValue())));
+            }
+        }
+        return matches;
+    }
+}

@@ -1,0 +1,102 @@
+package io.sluice.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Json;
+import io.sluice.common.SluiceException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request as a handler sees it. A parameter of the wrong type is a 400 that names it.
+ *
+ * @param params the path's variables and the query's parameters, decoded
+ * @param body decompressed and without a byte order mark; empty if there is none
+ */
+public record RestRequest(String method, Map<String, String> params, byte[] body) {
+
+    public boolean has(String name) {
+        return params.containsKey(name);
+    }
+
+    public @Nullable String param(String name) {
+        return params.get(name);
+    }
+
+    public String param(String name, String fallback) {
+        return params.getOrDefault(name, fallback);
+    }
+
+    /** A parameter that must be there, such as a variable of the path. */
+    public String required(String name) {
+        String value = params.get(name);
+        if (value == null) throw SluiceException.illegalArgument("parameter [" + name + "] is required");
+        return value;
+    }
+
+    /** A parameter with no value is true. */
+    public boolean flag(String name, boolean fallback) {
+        String value = params.get(name);
+        if (value == null) return fallback;
+        return switch (value) {
+            case "", "true" -> true;
+            case "false" -> false;
+            default ->
+                throw SluiceException.illegalArgument("Failed to parse value [" + value + "] of [" + name
+                        + "] as only [true] or [false] are allowed.");
+        };
+    }
+
+    public int integer(String name, int fallback) {
+        long value = number(name, fallback);
+        if (value != (int) value) throw notA("int", name);
+        return (int) value;
+    }
+
+    public long number(String name, long fallback) {
+        String value = params.get(name);
+        try {
+            return value == null ? fallback : Long.parseLong(value);
+        } catch (NumberFormatException e) {
+            throw notA("long", name);
+        }
+    }
+
+    /** See {@link TimeValues#parse}. */
+    public Duration duration(String name, Duration fallback) {
+        String value = params.get(name);
+        return value == null ? fallback : TimeValues.parse(name, value);
+    }
+
+    /** The comma-separated values; none if the parameter is absent or empty. */
+    public List<String> list(String name) {
+        String value = params.get(name);
+        if (value == null) return List.of();
+        List<String> values = new ArrayList<>(2);
+        for (String part : value.split(",", -1)) {
+            if (!part.isBlank()) values.add(part.strip());
+        }
+        return values;
+    }
+
+    /** The body as an object, which is empty if there is no body. */
+    public ObjectNode json() {
+        JsonNode tree = Json.parse(body);
+        if (tree.isMissingNode()) return Json.object();
+        if (tree instanceof ObjectNode object) return object;
+        throw SluiceException.parsing("the request body must be a JSON object");
+    }
+
+    public byte[] requiredBody() {
+        if (body.length == 0) throw new SluiceException(400, "parse_exception", "request body is required");
+        return body;
+    }
+
+    private SluiceException notA(String type, String name) {
+        return SluiceException.illegalArgument(
+                "Failed to parse " + type + " parameter [" + name + "] with value [" + params.get(name) + "]");
+    }
+}

@@ -1,0 +1,80 @@
+package io.sluice.rest;
+
+import io.sluice.security.Role;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One endpoint. For example:
+ *
+ * <pre>{@code
+ * Route.named("count", Role.READ).on("GET POST", "/_count", "/{index}/_count").params("routing").body().to(this::count)
+ * }</pre>
+ *
+ * @param name its label in metrics
+ * @param params the query parameters that it takes. Any other is refused before the handler runs.
+ * @param takesBody whether it takes a body. One that would be ignored is refused.
+ */
+public record Route(
+        String name, Role role, List<Address> addresses, Set<String> params, boolean takesBody, Handler handler) {
+
+    /** A method and a path, in which <code>{name}</code> stands for one segment. A literal segment outranks it. */
+    public record Address(String method, String path) {}
+
+    /**
+     * Runs on an event loop, or on a worker if the body is large, so it may parse but must not block. A {@link
+     * SluiceException} that it throws or fails with becomes the answer. If the client leaves, the future is cancelled.
+     */
+    @FunctionalInterface
+    public interface Handler {
+        CompletableFuture<RestResponse> handle(RestRequest request);
+    }
+
+    public static Builder named(String name, Role role) {
+        return new Builder(name, role);
+    }
+
+    /** Collects a route's parts. */
+    public static final class Builder {
+        private final String name;
+        private final Role role;
+        private final List<Address> addresses = new ArrayList<>();
+        private final Set<String> params = new HashSet<>();
+        private boolean takesBody;
+
+        private Builder(String name, Role role) {
+            this.name = name;
+            this.role = role;
+        }
+
+        /** Adds each path under each of the methods, which are separated by spaces. */
+        public Builder on(String methods, String... paths) {
+            for (String method : methods.split(" ", -1)) {
+                for (String path : paths) addresses.add(new Address(method, path));
+            }
+            return this;
+        }
+
+        public Builder params(String... names) {
+            return params(List.of(names));
+        }
+
+        public Builder params(Collection<String> names) {
+            params.addAll(names);
+            return this;
+        }
+
+        public Builder body() {
+            takesBody = true;
+            return this;
+        }
+
+        public Route to(Handler handler) {
+            return new Route(name, role, List.copyOf(addresses), Set.copyOf(params), takesBody, handler);
+        }
+    }
+}
