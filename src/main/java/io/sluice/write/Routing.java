@@ -1,0 +1,29 @@
+package io.sluice.write;
+
+import io.sluice.catalog.IndexMetadata;
+import java.nio.charset.StandardCharsets;
+import org.apache.lucene.util.StringHelper;
+
+/** Which shard holds a document. It agrees with OpenSearch, so both place a catalog alike. */
+public final class Routing {
+    private static final int MAX_SPLITS = 10;
+
+    private Routing() {}
+
+    /** @param key the document's routing, or its id if it has none */
+    public static int shardOf(IndexMetadata index, String key) {
+        int slots = index.settings().path("number_of_routing_shards").asInt(defaultSlots(index.shards()));
+        return Math.floorMod(hash(key), slots) / (slots / index.shards());
+    }
+
+    /** OpenSearch hashes into more slots than shards, to leave room for splitting them. */
+    private static int defaultSlots(int shards) {
+        int bits = Integer.SIZE - Integer.numberOfLeadingZeros(shards - 1);
+        return shards << Math.max(1, MAX_SPLITS - bits);
+    }
+
+    static int hash(String key) {
+        byte[] utf16 = key.getBytes(StandardCharsets.UTF_16LE);
+        return StringHelper.murmurhash3_x86_32(utf16, 0, utf16.length, 0);
+    }
+}
