@@ -34,9 +34,14 @@ public final class Json {
         try {
             return MAPPER.readTree(bytes);
         } catch (IOException e) {
-            String cause = e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
-            throw SluiceException.parsing("malformed JSON: " + cause);
+            throw malformed(e);
         }
+    }
+
+    /** The 400 for what a parser threw. */
+    public static SluiceException malformed(IOException e) {
+        String cause = e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
+        return SluiceException.parsing("malformed JSON: " + cause);
     }
 
     public static byte[] toBytes(Object value) {
