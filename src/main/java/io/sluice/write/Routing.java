@@ -10,7 +10,7 @@ public final class Routing {
 
     private Routing() {}
 
-    /** @param key the document's routing, or its id if it has none */
+    /** The shard number for a key: the routing of a document, or its id if it has none. */
     public static int shardOf(IndexMetadata index, String key) {
         int slots = index.settings().path("number_of_routing_shards").asInt(defaultSlots(index.shards()));
         return Math.floorMod(hash(key), slots) / (slots / index.shards());
