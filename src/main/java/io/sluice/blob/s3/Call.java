@@ -1,0 +1,179 @@
+package io.sluice.blob.s3;
+
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobException.Kind;
+import io.sluice.blob.BlobStore;
+import java.io.EOFException;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkServiceException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.Abortable;
+
+/**
+ * One request on its own virtual thread. It is given up when it stalls or only trickles, or when its future is
+ * cancelled. Giving up closes the connection; an interrupt would also close any file channel that the caller's body or
+ * sink was using.
+ */
+final class Call {
+    /** Each byte moved buys this much time, up to the stall timeout: 16 KB/s keeps a call alive. */
+    private static final long NANOS_PER_BYTE = 62_500;
+
+    private static final int COPY_BUFFER_BYTES = 128 * 1024;
+    private static final ScopedValue<Call> CURRENT = ScopedValue.newInstance();
+    private static final ScheduledThreadPoolExecutor WATCHDOG = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("s3-watchdog").daemon().factory());
+
+    static {
+        WATCHDOG.setRemoveOnCancelPolicy(true);
+    }
+
+    interface Request<T> {
+        T send(Call call) throws IOException;
+    }
+
+    private interface LocalWork {
+        /** Returns the number of bytes moved. */
+        int run() throws IOException;
+    }
+
+    private final String description;
+    private final long stallNanos;
+    private final List<InputStream> openedBodies = new ArrayList<>();
+    private volatile long deadlineNanos;
+    private volatile boolean inLocalWork;
+    private volatile boolean abandoned;
+    private volatile @Nullable Abortable connection;
+    private @Nullable Exception localFailure;
+
+    private Call(String description, Duration stallTimeout) {
+        this.description = description;
+        this.stallNanos = stallTimeout.toNanos();
+        this.deadlineNanos = System.nanoTime() + stallNanos;
+    }
+
+    static <T> CompletableFuture<T> start(String description, Duration stallTimeout, Request<T> request) {
+        Call call = new Call(description, stallTimeout);
+        CompletableFuture<T> result = new CompletableFuture<>();
+        result.whenComplete((_, _) -> {
+            if (result.isCancelled()) call.abandon();
+        });
+        Thread.startVirtualThread(() -> {
+            try {
+                result.complete(call.run(request));
+            } catch (Throwable e) {
+                result.completeExceptionally(call.classify(e));
+            }
+        });
+        return result;
+    }
+
+    static Call current() {
+        return CURRENT.get();
+    }
+
+    void abortWith(Abortable request) {
+        connection = request;
+        if (abandoned) request.abort();
+        // The first request of a JVM spends a while loading the SDK, which is no fault of the store's.
+        deadlineNanos = System.nanoTime() + stallNanos;
+    }
+
+    RequestBody sending(BlobStore.Body body) {
+        return RequestBody.fromContentProvider(() -> open(body), body.length(), "application/octet-stream");
+    }
+
+    /** Copies a reply of known length. */
+    void receive(InputStream reply, long length, BlobStore.Sink sink) throws IOException {
+        byte[] buffer = new byte[(int) Math.min(length, COPY_BUFFER_BYTES)];
+        for (long left = length; left > 0; ) {
+            int count = reply.read(buffer, 0, (int) Math.min(left, buffer.length));
+            if (count < 0) throw new EOFException("the reply ended " + left + " bytes early");
+            left -= locally(() -> {
+                sink.accept(buffer, 0, count);
+                return count;
+            });
+        }
+    }
+
+    private <T> T run(Request<T> request) throws IOException {
+        long period = stallNanos / 10;
+        ScheduledFuture<?> watch =
+                WATCHDOG.scheduleWithFixedDelay(this::abandonIfLate, period, period, TimeUnit.NANOSECONDS);
+        try {
+            return ScopedValue.where(CURRENT, this).call(() -> request.send(this));
+        } finally {
+            watch.cancel(false);
+            for (InputStream body : openedBodies) body.close();
+        }
+    }
+
+    private InputStream open(BlobStore.Body body) {
+        try {
+            InputStream source = body.open();
+            openedBodies.add(source);
+            return new FilterInputStream(source) {
+                @Override
+                public int read(byte[] bytes, int offset, int length) throws IOException {
+                    return locally(() -> source.read(bytes, offset, length));
+                }
+
+                @Override
+                public void close() {
+                    // The call closes it, once, whatever the SDK does.
+                }
+            };
+        } catch (IOException e) {
+            localFailure = e;
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The caller may block on its disk or pace itself, so that time does not count against the store. */
+    private int locally(LocalWork work) throws IOException {
+        if (abandoned) throw new IOException("abandoned");
+        long started = System.nanoTime();
+        inLocalWork = true;
+        try {
+            int count = work.run();
+            long now = System.nanoTime();
+            deadlineNanos = now + Math.min(stallNanos, deadlineNanos - started + Math.max(0, count) * NANOS_PER_BYTE);
+            return count;
+        } catch (IOException | RuntimeException e) {
+            localFailure = e;
+            throw e;
+        } finally {
+            inLocalWork = false;
+        }
+    }
+
+    private void abandonIfLate() {
+        if (!inLocalWork && connection != null && System.nanoTime() - deadlineNanos > 0) abandon();
+    }
+
+    private void abandon() {
+        abandoned = true;
+        Abortable request = connection;
+        // Closing a TLS socket can block.
+        if (request != null) Thread.startVirtualThread(request::abort);
+    }
+
+    private BlobException classify(Throwable failure) {
+        if (failure instanceof BlobException known) return known;
+        if (localFailure != null) return new BlobException(Kind.LOCAL, description + ": " + localFailure, localFailure);
+        if (failure instanceof SdkServiceException reply) {
+            return new BlobException(ErrorReplies.kindOf(reply), description + ": " + reply.getMessage(), reply);
+        }
+        return new BlobException(Kind.UNKNOWN, description + ": " + (abandoned ? "timed out" : failure), failure);
+    }
+}

@@ -1,0 +1,268 @@
+package io.sluice.blob.s3;
+
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobException.Kind;
+import io.sluice.blob.BlobStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Error;
+
+/**
+ * A {@link BlobStore} on any store that speaks S3. Each instance has its own connections. Against a store group, a
+ * listing or delete that spans partitions sends one request to each.
+ */
+public final class S3BlobStore implements BlobStore, Closeable {
+    /** A store syncs an upload before it answers, so a large one may be silent for a second more per this many bytes. */
+    private static final long SYNCED_BYTES_PER_SECOND = 4 << 20;
+    /** S3 may take minutes to join the parts. */
+    private static final Duration COMPLETE_TIMEOUT = Duration.ofMinutes(2);
+
+    private final String bucket;
+    private final Duration stallTimeout;
+    private final SdkHttpClient http;
+    private final List<S3Client> partitions;
+
+    public S3BlobStore(S3Settings settings) {
+        bucket = settings.bucket();
+        stallTimeout = settings.stallTimeout();
+        http = SdkClients.http(settings);
+        partitions = SdkClients.s3(settings, http);
+    }
+
+    @Override
+    public CompletableFuture<Blob> get(String key) {
+        return Call.start("GET " + key, stallTimeout, call -> {
+            var reply =
+                    holderOf(key).getObject(request -> request.bucket(bucket).key(key));
+            return consume(reply, () -> {
+                ByteBuffer bytes =
+                        ByteBuffer.allocate(Math.toIntExact(reply.response().contentLength()));
+                call.receive(reply, bytes.capacity(), bytes::put);
+                return new Blob(bytes.array(), reply.response().eTag());
+            });
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> read(String key, long offset, long length, Sink sink) {
+        // HTTP has no empty range, and S3 answers a malformed one with the whole object.
+        if (length == 0) return CompletableFuture.completedFuture(null);
+        String range = offset + "-" + (offset + length - 1);
+        return start("GET " + key + " bytes " + range, stallTimeout, call -> {
+            var reply = holderOf(key)
+                    .getObject(request -> request.bucket(bucket).key(key).range("bytes=" + range));
+            consume(reply, () -> {
+                String served = String.valueOf(reply.response().contentRange());
+                if (!served.startsWith("bytes " + range + "/")) {
+                    throw new BlobException(
+                            Kind.REFUSED, "asked for bytes " + range + " of " + key + " but got " + served, null);
+                }
+                call.receive(reply, length, sink);
+                return length;
+            });
+        });
+    }
+
+    @Override
+    public CompletableFuture<String> put(String key, Body body, Condition condition) {
+        PutObjectRequest.Builder request =
+                PutObjectRequest.builder().bucket(bucket).key(key);
+        switch (condition) {
+            case Condition.None _ -> {}
+            case Condition.Absent _ -> request.ifNoneMatch("*");
+            case Condition.Matches(String etag) -> request.ifMatch(etag);
+        }
+        return Call.start(
+                "PUT " + key,
+                timeoutFor(body),
+                call -> holderOf(key)
+                        .putObject(request.build(), call.sending(body))
+                        .eTag());
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(List<String> keys) {
+        Map<S3Client, List<ObjectIdentifier>> byHolder = keys.stream()
+                .collect(Collectors.groupingBy(
+                        this::holderOf,
+                        Collectors.mapping(
+                                key -> ObjectIdentifier.builder().key(key).build(), Collectors.toList())));
+        return start(
+                "DELETE " + keys.size() + " keys",
+                stallTimeout.multipliedBy(4),
+                _ -> byHolder.forEach(this::deleteFrom));
+    }
+
+    @Override
+    public CompletableFuture<Page> list(String prefix, @Nullable String continuation) {
+        return Call.start("LIST " + prefix, stallTimeout.multipliedBy(2), _ -> {
+            var request =
+                    ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).encodingType(EncodingType.URL);
+            if (partitions.size() == 1) {
+                ListObjectsV2Response reply = partitions
+                        .getFirst()
+                        .listObjectsV2(request.continuationToken(continuation).build());
+                return new Page(entriesOf(reply), reply.isTruncated() ? reply.nextContinuationToken() : null);
+            }
+            List<Page> pages = new ArrayList<>();
+            for (int partition : Partitions.under(prefix, partitions.size())) {
+                ListObjectsV2Response reply = partitions
+                        .get(partition)
+                        .listObjectsV2(request.startAfter(continuation).build());
+                pages.add(new Page(
+                        entriesOf(reply),
+                        reply.isTruncated() ? reply.contents().getLast().key() : null));
+            }
+            return Partitions.merge(pages);
+        });
+    }
+
+    @Override
+    public CompletableFuture<String> startUpload(String key) {
+        return Call.start(
+                "start upload of " + key,
+                stallTimeout,
+                _ -> holderOf(key)
+                        .createMultipartUpload(request -> request.bucket(bucket).key(key))
+                        .uploadId());
+    }
+
+    @Override
+    public CompletableFuture<String> uploadPart(Upload upload, int partNumber, Body body) {
+        return Call.start(
+                "PUT part " + partNumber + " of " + upload.key(),
+                timeoutFor(body),
+                call -> holderOf(upload.key())
+                        .uploadPart(
+                                request -> request.bucket(bucket)
+                                        .key(upload.key())
+                                        .uploadId(upload.id())
+                                        .partNumber(partNumber),
+                                call.sending(body))
+                        .eTag());
+    }
+
+    @Override
+    public CompletableFuture<Void> completeUpload(Upload upload, List<String> partEtags) {
+        List<CompletedPart> parts = IntStream.range(0, partEtags.size())
+                .mapToObj(i -> CompletedPart.builder()
+                        .partNumber(i + 1)
+                        .eTag(partEtags.get(i))
+                        .build())
+                .toList();
+        return start(
+                "complete upload of " + upload.key(),
+                COMPLETE_TIMEOUT,
+                _ -> holderOf(upload.key())
+                        .completeMultipartUpload(request -> request.bucket(bucket)
+                                .key(upload.key())
+                                .uploadId(upload.id())
+                                .multipartUpload(all -> all.parts(parts))));
+    }
+
+    @Override
+    public CompletableFuture<Void> abortUpload(Upload upload) {
+        return start(
+                "abort upload of " + upload.key(),
+                stallTimeout,
+                _ -> holderOf(upload.key())
+                        .abortMultipartUpload(request ->
+                                request.bucket(bucket).key(upload.key()).uploadId(upload.id())));
+    }
+
+    @Override
+    public CompletableFuture<List<Upload>> listUploads() {
+        return Call.start(
+                "LIST uploads",
+                stallTimeout.multipliedBy(2),
+                _ -> partitions.stream()
+                        .flatMap(s3 -> s3
+                                .listMultipartUploads(
+                                        request -> request.bucket(bucket).encodingType(EncodingType.URL))
+                                .uploads()
+                                .stream())
+                        .map(upload -> new Upload(upload.key(), upload.uploadId()))
+                        .limit(1000)
+                        .toList());
+    }
+
+    /** Requests under way fail. */
+    @Override
+    public void close() {
+        partitions.forEach(S3Client::close);
+        http.close();
+    }
+
+    private void deleteFrom(S3Client holder, List<ObjectIdentifier> objects) {
+        DeleteObjectsResponse reply = holder.deleteObjects(request ->
+                request.bucket(bucket).delete(all -> all.objects(objects).quiet(true)));
+        if (reply.errors().isEmpty()) return;
+        S3Error first = reply.errors().getFirst();
+        throw new BlobException(
+                Kind.UNKNOWN,
+                reply.errors().size() + " keys were not deleted, such as " + first.key() + ": " + first.code(),
+                null);
+    }
+
+    private S3Client holderOf(String key) {
+        return partitions.get(Partitions.of(key, partitions.size()));
+    }
+
+    private Duration timeoutFor(Body body) {
+        return stallTimeout.plusSeconds(body.length() / SYNCED_BYTES_PER_SECOND);
+    }
+
+    private static List<Entry> entriesOf(ListObjectsV2Response reply) {
+        return reply.contents().stream()
+                .map(object -> new Entry(object.key(), object.size()))
+                .toList();
+    }
+
+    /** Closing a reply reads the rest of it, so after a failure the connection is dropped instead. */
+    private static <T> T consume(ResponseInputStream<GetObjectResponse> reply, Reader<T> reader) throws IOException {
+        try {
+            T value = reader.read();
+            reply.close();
+            return value;
+        } catch (IOException | RuntimeException e) {
+            reply.abort();
+            throw e;
+        }
+    }
+
+    @SuppressWarnings("NullAway") // Void has no other value.
+    private static CompletableFuture<Void> start(String description, Duration timeout, Action action) {
+        return Call.start(description, timeout, call -> {
+            action.send(call);
+            return null;
+        });
+    }
+
+    private interface Reader<T> {
+        T read() throws IOException;
+    }
+
+    private interface Action {
+        void send(Call call) throws IOException;
+    }
+}

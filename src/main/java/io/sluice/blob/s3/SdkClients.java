@@ -1,0 +1,81 @@
+package io.sluice.blob.s3;
+
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/** Configures the SDK to send each request once, with as little work on its body as S3 allows. */
+final class SdkClients {
+    private SdkClients() {}
+
+    /** A connection pool whose requests the current {@link Call} can abort. */
+    static SdkHttpClient http(S3Settings settings) {
+        Apache5HttpClient.Builder builder = Apache5HttpClient.builder()
+                .maxConnections(settings.maxConnections())
+                .connectionTimeout(settings.stallTimeout())
+                .connectionAcquisitionTimeout(settings.stallTimeout())
+                // Call's deadline stands in for it, and also covers a blocked write.
+                .socketTimeout(Duration.ZERO)
+                .expectContinueEnabled(false);
+        Path trustedCa = settings.trustedCa();
+        if (trustedCa != null) builder.tlsTrustManagersProvider(() -> TrustedCertificates.read(trustedCa));
+        SdkHttpClient pool = builder.build();
+        return new SdkHttpClient() {
+            @Override
+            public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
+                ExecutableHttpRequest prepared = pool.prepareRequest(request);
+                Call.current().abortWith(prepared);
+                return prepared;
+            }
+
+            @Override
+            public void close() {
+                pool.close();
+            }
+        };
+    }
+
+    /** One client for each partition. */
+    static List<S3Client> s3(S3Settings settings, SdkHttpClient http) {
+        int count = Math.max(1, settings.endpoints().size());
+        return IntStream.range(0, count)
+                .mapToObj(index -> s3(settings, http, index, count))
+                .toList();
+    }
+
+    private static S3Client s3(S3Settings settings, SdkHttpClient http, int index, int count) {
+        S3ClientBuilder builder = S3Client.builder()
+                .httpClient(http)
+                .region(Region.of(settings.region()))
+                .credentialsProvider(settings.credentials())
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                // Many S3-compatible stores accept only Content-MD5 on DeleteObjects.
+                .addPlugin(LegacyMd5Plugin.create())
+                .putAuthScheme(new UnsignedUploads())
+                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
+                .overrideConfiguration(overrides -> overrides
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .putHeader(
+                                S3Settings.CLIENT_HEADER,
+                                URLEncoder.encode(settings.clientName(), StandardCharsets.UTF_8))
+                        .putHeader(S3Settings.PARTITION_HEADER, index + "/" + count));
+        if (!settings.endpoints().isEmpty())
+            builder.endpointOverride(settings.endpoints().get(index)).forcePathStyle(true);
+        return builder.build();
+    }
+}
