@@ -1,6 +1,9 @@
 package io.sluice.cli;
 
 import io.sluice.common.Failures;
+import io.sluice.launch.DownCommand;
+import io.sluice.launch.StartCommand;
+import io.sluice.launch.UpCommand;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +21,9 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            StartCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -1,0 +1,89 @@
+package io.sluice.launch;
+
+import io.sluice.launch.Member.Role;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Turns options into members: names, ports, directories and command lines. */
+final class ClusterPlanner {
+    private final Path directory;
+    private final ClusterOptions options;
+    private final IntSupplier ports;
+
+    /** @param ports gives the first node's port, then each further one */
+    ClusterPlanner(Path directory, ClusterOptions options, IntSupplier ports) {
+        this.directory = directory;
+        this.options = options;
+        this.ports = ports;
+    }
+
+    List<Member> plan(int cores) {
+        int[] httpPorts = IntStream.generate(ports).limit(options.nodes).toArray();
+        Member store = store();
+        List<Member> coordinators = coordinators();
+        List<Member> members = new ArrayList<>(List.of(store));
+        members.addAll(coordinators);
+        String addresses = coordinators.stream()
+                .map(member -> Ports.HOST + ":" + member.port())
+                .collect(Collectors.joining(","));
+        for (int i = 0; i < httpPorts.length; i++) members.add(node(i, httpPorts[i], store.url(), addresses, cores));
+        return members;
+    }
+
+    private Member store() {
+        List<String> arguments =
+                new ArrayList<>(List.of("--rps", "" + options.storeRps, "--latency", options.storeLatency));
+        arguments.addAll(options.storeArguments);
+        return member("store", Role.STORE, ports.getAsInt(), arguments, Map.of());
+    }
+
+    private List<Member> coordinators() {
+        if (options.coordinators == 1) {
+            return List.of(member("coordinator-1", Role.COORDINATOR, ports.getAsInt(), List.of(), Map.of()));
+        }
+        String ensemble = Stream.generate(() -> Ports.HOST + ":" + ports.getAsInt() + ":" + ports.getAsInt())
+                .limit(options.coordinators)
+                .collect(Collectors.joining(","));
+        return IntStream.rangeClosed(1, options.coordinators)
+                .mapToObj(id -> member(
+                        "coordinator-" + id,
+                        Role.COORDINATOR,
+                        ports.getAsInt(),
+                        List.of("--id", "" + id, "--members", ensemble),
+                        Map.of()))
+                .toList();
+    }
+
+    private Member node(int index, int port, String storeUrl, String coordinators, int cores) {
+        String name = "node-" + (index + 1);
+        List<String> arguments = new ArrayList<>(List.of("--name", name, "--transport-port", "" + ports.getAsInt()));
+        arguments.addAll(
+                List.of("--coordinator", coordinators, "--store-url", storeUrl, "--store-rps", "" + options.storeRps));
+        if (options.zones > 0) arguments.addAll(List.of("--zone", "zone-" + (index % options.zones + 1)));
+        arguments.addAll(options.nodeArguments);
+        String flags = "-XX:ActiveProcessorCount=" + options.processorsPerNode(cores) + " " + options.javaOptions;
+        return member(
+                name,
+                Role.NODE,
+                port,
+                arguments,
+                Map.of("SLUICE_HEAP", options.heap, "SLUICE_JAVA_OPTS", flags.strip()));
+    }
+
+    private Member member(String name, Role role, int port, List<String> extra, Map<String, String> environment) {
+        String dataDir = directory.resolve("data").resolve(name).toString();
+        List<String> arguments =
+                new ArrayList<>(List.of(role.name().toLowerCase(Locale.ROOT), "--dir", dataDir, "--port", "" + port));
+        arguments.addAll(extra);
+        String url = (role == Role.COORDINATOR ? "tcp://" : "http://") + Ports.HOST + ":" + port;
+        String log = directory.resolve("logs").resolve(name + ".log").toString();
+        return new Member(name, role, 0, url, dataDir, log, arguments, environment);
+    }
+}
