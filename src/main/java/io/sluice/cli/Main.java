@@ -4,6 +4,8 @@ import io.sluice.common.Failures;
 import io.sluice.launch.DownCommand;
 import io.sluice.launch.StartCommand;
 import io.sluice.launch.UpCommand;
+import io.sluice.security.SecureCommand;
+import io.sluice.security.UserCommand;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,8 @@ import picocli.CommandLine.ScopeType;
             UpCommand.class,
             DownCommand.class,
             StartCommand.class,
+            SecureCommand.class,
+            UserCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -27,7 +27,7 @@ public record Route(
 
     /**
      * Runs on an event loop, or on a worker if the body is large, so it may parse but must not block. A {@link
-     * SluiceException} that it throws or fails with becomes the answer. If the client leaves, the future is cancelled.
+     * SluiceException} that it throws or fails with becomes the answer. If the client of a reading route leaves, the future is cancelled. A change runs to its end.
      */
     @FunctionalInterface
     public interface Handler {

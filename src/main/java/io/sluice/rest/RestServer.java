@@ -1,0 +1,171 @@
+package io.sluice.rest;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sluice.metrics.RequestMetrics;
+import io.sluice.security.Authenticator;
+import io.sluice.security.Role;
+import io.sluice.security.Security;
+import io.vertx.core.Context;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's HTTP port. It serves the given routes, {@code /_metrics} and {@code /_ready}. */
+public final class RestServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RestServer.class);
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final Duration SHUTDOWN_GRACE = Duration.ofSeconds(10);
+
+    /**
+     * @param port 0 for any free one
+     * @param security null for plain HTTP with no passwords
+     * @param bodyBudgetBytes how much of the heap request bodies may take at once
+     */
+    public record Options(String host, int port, @Nullable Security security, long bodyBudgetBytes) {
+        public Options(String host, int port, @Nullable Security security) {
+            this(host, port, security, Runtime.getRuntime().maxMemory() / 10);
+        }
+    }
+
+    private final ExecutorService workers = new ThreadPoolExecutor(
+            CORES,
+            CORES,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(4096),
+            Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
+    private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
+    private final Exchange.Services services;
+    private final BooleanSupplier ready;
+
+    private RestServer(Options options, List<Route> routes, PrometheusMeterRegistry registry, BooleanSupplier ready) {
+        this.ready = ready;
+        Route metrics = Route.named("metrics", Role.READ)
+                .on("GET", "/_metrics")
+                .to(_ -> CompletableFuture.supplyAsync(() -> scrape(registry), workers));
+        BodyBudget budget = new BodyBudget(options.bodyBudgetBytes());
+        Gauge.builder("sluice.http.body.budget.used", budget::usedBytes)
+                .baseUnit("bytes")
+                .register(registry);
+        Security security = options.security();
+        services = new Exchange.Services(
+                new Router(Stream.concat(routes.stream(), Stream.of(metrics)).toList()),
+                security == null ? null : new Authenticator(security.users()),
+                budget,
+                workers,
+                new RequestMetrics(registry));
+    }
+
+    /**
+     * Returns once it listens.
+     *
+     * @param ready whether a load balancer should send requests here. It must not block.
+     */
+    public static RestServer start(
+            Vertx vertx, Options options, List<Route> routes, PrometheusMeterRegistry registry, BooleanSupplier ready)
+            throws IOException {
+        RestServer server = new RestServer(options, routes, registry, ready);
+        HttpServerOptions http = httpOptions(options);
+        // Each instance gets an event loop, and Vert.x deals the port's connections out among them.
+        Supplier<Deployable> listener = () -> context -> server.listen(context, http);
+        try {
+            vertx.deployVerticle(listener, new DeploymentOptions().setInstances(Math.min(CORES, 16)))
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        } catch (CompletionException e) {
+            server.close();
+            throw new IOException("cannot listen for HTTP on " + options.host() + ":" + options.port(), e.getCause());
+        }
+        return server;
+    }
+
+    private static HttpServerOptions httpOptions(Options options) {
+        HttpServerOptions http = new HttpServerOptions()
+                .setHost(options.host())
+                // With a negative port, the instances share one free port.
+                .setPort(options.port() == 0 ? -1 : options.port())
+                .setAcceptBacklog(4096)
+                .setTcpKeepAlive(true)
+                .setHttp2ClearTextEnabled(false)
+                .setMaxInitialLineLength(16 << 10)
+                .setMaxHeaderSize(16 << 10)
+                .setMaxChunkSize(64 << 10)
+                .setCompressionSupported(true)
+                .setCompressionLevel(1);
+        Security security = options.security();
+        return security == null
+                ? http
+                : http.setSsl(true).setUseAlpn(false).setKeyCertOptions(security.keyCertOptions());
+    }
+
+    private Future<?> listen(Context context, HttpServerOptions options) {
+        return context.owner()
+                .createHttpServer(options)
+                .requestHandler(request -> handle(context, request))
+                .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure))
+                .listen()
+                .onSuccess(listeners::add);
+    }
+
+    private void handle(Context context, HttpServerRequest request) {
+        if (!"/_ready".equals(request.path())) {
+            new Exchange(services, context, request).start();
+            return;
+        }
+        // A load balancer has no password, and the answer tells it nothing else.
+        boolean isReady = ready.getAsBoolean();
+        request.response()
+                .setStatusCode(isReady ? 200 : 503)
+                .putHeader(HttpHeaders.CONTENT_TYPE, RestResponse.JSON)
+                .end("{\"ready\":" + isReady + "}");
+    }
+
+    private static RestResponse scrape(PrometheusMeterRegistry registry) {
+        return new RestResponse(
+                200,
+                "text/plain; version=0.0.4; charset=utf-8",
+                registry.scrape().getBytes(StandardCharsets.UTF_8));
+    }
+
+    public int port() {
+        return listeners.getFirst().actualPort();
+    }
+
+    /** Takes no new connections, and gives the requests under way a few seconds to finish. */
+    @Override
+    public void close() {
+        Future.join(listeners.stream()
+                        .map(listener -> listener.shutdown(SHUTDOWN_GRACE))
+                        .toList())
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        workers.shutdown();
+        Authenticator authenticator = services.authenticator();
+        if (authenticator != null) authenticator.close();
+    }
+}

@@ -1,0 +1,145 @@
+package io.sluice.security;
+
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.TrustOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * The folder that {@code sluice secure} writes. A file is read when it is asked for, so each machine needs only the
+ * files that its processes use.
+ */
+public record Security(Path directory) {
+    static final String AUTHORITY = "ca.pem";
+    static final String IDENTITY = "identity.pem";
+    static final String USERS = "users";
+    static final String PASSWORDS = "passwords";
+    static final String STORE_KEYS = "store-keys";
+
+    public Security {
+        directory = directory.toAbsolutePath();
+    }
+
+    /** The certificate of the cluster's own authority, in PEM. */
+    public Path authorityFile() {
+        return existing(AUTHORITY);
+    }
+
+    /** The key and certificate that every process of the cluster shows, as a server and as a client, in one PEM file. */
+    public Path identityFile() {
+        return existing(IDENTITY);
+    }
+
+    public KeyCertOptions keyCertOptions() {
+        String file = identityFile().toString();
+        return new PemKeyCertOptions().setKeyPath(file).setCertPath(file);
+    }
+
+    public TrustOptions trustOptions() {
+        return new PemTrustOptions().addCertPath(authorityFile().toString());
+    }
+
+    /** Trusts the cluster's authority and no other. */
+    public TrustManager[] trustManagers() {
+        try (InputStream in = Files.newInputStream(authorityFile())) {
+            KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+            trusted.load(null, null);
+            for (Certificate authority : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+                trusted.setCertificateEntry("authority-" + trusted.size(), authority);
+            }
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(trusted);
+            return factory.getTrustManagers();
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot read the certificate in " + authorityFile(), e);
+        }
+    }
+
+    /** For a client that checks the cluster's certificate and shows none. */
+    public SSLContext clientContext() {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JDK has no TLS", e);
+        }
+    }
+
+    public Users users() {
+        return Users.parse(entries(USERS));
+    }
+
+    /** The password that {@code sluice secure} made up for a user. Only clients need its file. */
+    public String password(String user) {
+        return entry(PASSWORDS, user);
+    }
+
+    /** The value of an {@code Authorization} header for that user. */
+    public String authorization(String user) {
+        return "Basic "
+                + Base64.getEncoder().encodeToString((user + ":" + password(user)).getBytes(StandardCharsets.UTF_8));
+    }
+
+    public String storeAccessKey() {
+        return entry(STORE_KEYS, "access-key");
+    }
+
+    public String storeSecretKey() {
+        return entry(STORE_KEYS, "secret-key");
+    }
+
+    private String entry(String file, String name) {
+        String value = entries(file).get(name);
+        if (value == null) throw new IllegalArgumentException(directory.resolve(file) + " has no line for " + name);
+        return value;
+    }
+
+    /** Lines of {@code name:value}. An error gives the line's number and never its text, which may be a secret. */
+    Map<String, String> entries(String file) {
+        Path path = existing(file);
+        List<String> lines;
+        try {
+            lines = Files.readString(path)
+                    .replace("\uFEFF", "")
+                    .lines()
+                    .map(String::strip)
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + path, e);
+        }
+        Map<String, String> entries = new LinkedHashMap<>();
+        for (int i = 0; i < lines.size(); i++) {
+            if (lines.get(i).isEmpty() || lines.get(i).startsWith("#")) continue;
+            String[] parts = lines.get(i).split(":", 2);
+            if (parts.length < 2 || entries.put(parts[0], parts[1]) != null) {
+                throw new IllegalArgumentException(
+                        path + ", line " + (i + 1) + ": expected name:value, and each name once");
+            }
+        }
+        return entries;
+    }
+
+    private Path existing(String file) {
+        Path path = directory.resolve(file);
+        if (Files.isReadable(path)) return path;
+        throw new IllegalArgumentException(path + " is missing or unreadable. `sluice secure` writes it.");
+    }
+}

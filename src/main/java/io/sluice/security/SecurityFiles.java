@@ -1,0 +1,93 @@
+package io.sluice.security;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Writes the folder that {@link Security} reads. Only its owner can open what is written. */
+public final class SecurityFiles {
+    private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
+
+    private SecurityFiles() {}
+
+    /** Makes everything that a cluster on these hosts and loopback needs, with one user named after each role. */
+    public static Security generate(Path directory, List<String> hosts) throws IOException {
+        Certificates certificates = new Certificates(
+                Stream.concat(hosts.stream(), LOOPBACK.stream()).distinct().toList());
+        Files.createDirectories(directory);
+        try (Stream<Path> files = Files.list(directory)) {
+            if (files.findAny().isPresent()) {
+                throw new IllegalArgumentException(directory
+                        + " is not empty. New keys would lock out whatever uses the old ones, so give a new folder.");
+            }
+        }
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        Map<String, String> passwords = new LinkedHashMap<>();
+        Map<String, String> users = new LinkedHashMap<>();
+        for (Role role : Role.values()) {
+            String password = newSecret();
+            passwords.put(role.toString(), password);
+            users.put(role.toString(), Users.entry(role, password));
+        }
+        write(directory.resolve(Security.AUTHORITY), certificates.authority());
+        write(directory.resolve(Security.IDENTITY), certificates.identity());
+        write(directory.resolve(Security.USERS), users);
+        write(directory.resolve(Security.PASSWORDS), passwords);
+        write(
+                directory.resolve(Security.STORE_KEYS),
+                new TreeMap<>(Map.of("access-key", newSecret().substring(0, 20), "secret-key", newSecret())));
+        return new Security(directory);
+    }
+
+    /** Adds a user or replaces one, with a new password, which goes to the passwords file. */
+    static void putUser(Security security, String name, Role role) throws IOException {
+        if (!name.matches("\\w[\\w.@-]{0,63}")) {
+            throw new IllegalArgumentException(
+                    "a user's name has 1 to 64 letters, digits and . @ - _, and [" + name + "] does not");
+        }
+        Map<String, String> users = security.entries(Security.USERS);
+        Path passwordsFile = security.directory().resolve(Security.PASSWORDS);
+        Map<String, String> passwords =
+                Files.exists(passwordsFile) ? security.entries(Security.PASSWORDS) : new LinkedHashMap<>();
+        String password = newSecret();
+        passwords.put(name, password);
+        users.put(name, Users.entry(role, password));
+        write(passwordsFile, passwords);
+        write(security.directory().resolve(Security.USERS), users);
+    }
+
+    /** Hexadecimal, so that it needs no quoting in a URL, a shell or a header. */
+    private static String newSecret() {
+        byte[] bytes = new byte[20];
+        new SecureRandom().nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    private static void write(Path file, Map<String, String> entries) throws IOException {
+        write(
+                file,
+                entries.entrySet().stream()
+                        .map(entry -> entry.getKey() + ":" + entry.getValue() + "\n")
+                        .collect(Collectors.joining()));
+    }
+
+    private static void write(Path file, String text) throws IOException {
+        Path draft = Files.createTempFile(
+                file.getParent(),
+                ".new",
+                "",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(draft, text);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}
