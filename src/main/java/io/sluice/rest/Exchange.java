@@ -188,7 +188,7 @@ final class Exchange {
         }
         outcome.thenApply(presentation::render)
                 .whenComplete((response, failure) -> context.runOnContext(_ -> {
-                    if (failure == null) answer(response);
+                    if (failure == null) deliver(response);
                     else refuse(failure);
                 }));
         if (route.role() != Role.READ) return;
@@ -216,6 +216,16 @@ final class Exchange {
         CompletableFuture<?> running = cancellable;
         if (running != null) running.cancel(false);
         if (stage == Stage.READING) refuse(new CancellationException());
+    }
+
+    private void deliver(RestResponse response) {
+        try {
+            response.lastCheck().run();
+        } catch (RuntimeException e) {
+            refuse(e);
+            return;
+        }
+        answer(response);
     }
 
     private void refuse(Throwable failure) {

@@ -34,7 +34,8 @@ record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath)
         boolean json = response.contentType().equals(RestResponse.JSON) && response.body().length > 0;
         if (!json || (!pretty && filterPath.isEmpty())) return response;
         try {
-            return write(response.status(), new FilterPath(filterPath).apply(EXACT.readTree(response.body())));
+            return write(response.status(), new FilterPath(filterPath).apply(EXACT.readTree(response.body())))
+                    .withLastCheck(response.lastCheck());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

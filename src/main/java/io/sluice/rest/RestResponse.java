@@ -4,10 +4,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import java.nio.charset.StandardCharsets;
 
-/** An answer. The server applies {@code filter_path}, {@code pretty} and gzip, and drops the body for HEAD. */
-public record RestResponse(int status, String contentType, byte[] body) {
+/**
+ * An answer. The server applies {@code filter_path}, {@code pretty} and gzip, and drops the body for HEAD.
+ *
+ * @param lastCheck runs just before the answer is written, and what it throws is sent in its place
+ */
+public record RestResponse(int status, String contentType, byte[] body, Runnable lastCheck) {
     public static final String JSON = "application/json; charset=UTF-8";
     public static final String TEXT = "text/plain; charset=UTF-8";
+
+    public RestResponse(int status, String contentType, byte[] body) {
+        this(status, contentType, body, () -> {});
+    }
+
+    public RestResponse withLastCheck(Runnable check) {
+        return new RestResponse(status, contentType, body, check);
+    }
 
     public static RestResponse ok(JsonNode tree) {
         return json(200, tree);

@@ -40,6 +40,8 @@ public final class RestServer implements AutoCloseable {
     private static final Duration SHUTDOWN_GRACE = Duration.ofSeconds(10);
 
     /**
+     * Where and how to listen.
+     *
      * @param port 0 for any free one
      * @param security null for plain HTTP with no passwords
      * @param bodyBudgetBytes how much of the heap request bodies may take at once
