@@ -1,0 +1,30 @@
+package io.sluice.write;
+
+import io.sluice.common.Decoder;
+import io.sluice.common.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a write. It is all that the log needs in order to repeat it.
+ *
+ * @param source null if the write deleted the document
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Document(String id, Revision revision, @Nullable String routing, byte @Nullable [] source) {
+    static Document readFrom(Decoder in) {
+        return new Document(in.string(), Revision.readFrom(in), in.optionalString(), in.optional(Decoder::bytes));
+    }
+
+    void writeTo(Encoder out) {
+        revision.writeTo(out.string(id));
+        out.optionalString(routing).optional(source, (bytes, _) -> out.bytes(bytes));
+    }
+
+    boolean deleted() {
+        return source == null;
+    }
+
+    int sourceBytes() {
+        return source == null ? 0 : source.length;
+    }
+}

@@ -1,0 +1,20 @@
+package io.sluice.write;
+
+import io.sluice.common.Decoder;
+import io.sluice.common.Encoder;
+
+/**
+ * A primary's figures. Documents and segments are as of its last flush, and totals count from its promotion.
+ *
+ * @param mergesRunning includes those that wait for replicas to fetch them, and forced merges that have yet to start
+ */
+public record ShardStats(long docs, long deletedDocs, long segments, long mergesRunning, long indexTotal, long deleteTotal, long noopTotal, long getTotal) {
+    static ShardStats readFrom(Decoder in) {
+        return new ShardStats(in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number());
+    }
+
+    void writeTo(Encoder out) {
+        out.number(docs).number(deletedDocs).number(segments).number(mergesRunning);
+        out.number(indexTotal).number(deleteTotal).number(noopTotal).number(getTotal);
+    }
+}
