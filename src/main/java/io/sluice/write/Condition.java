@@ -45,7 +45,8 @@ public record Condition(Kind kind, long value, long term) {
     }
 
     Outcome.Conflict conflictWith(@Nullable Document current) {
-        return new Outcome.Conflict(current == null || (kind == Kind.SEQ_NO && current.deleted()) ? null : current.revision());
+        return new Outcome.Conflict(
+                current == null || (kind == Kind.SEQ_NO && current.deleted()) ? null : current.revision());
     }
 
     long versionAfter(@Nullable Document current) {
@@ -67,7 +68,8 @@ public record Condition(Kind kind, long value, long term) {
             case NONE, ABSENT -> "document already exists (" + current + ")";
             case EXTERNAL -> current + " is higher or equal to the one provided [" + value + "]";
             case EXTERNAL_GTE -> current + " is higher than the one provided [" + value + "]";
-            case SEQ_NO -> required + "current document has seqNo [" + found.seqNo() + "] and primary term [" + found.term() + "]";
+            case SEQ_NO ->
+                required + "current document has seqNo [" + found.seqNo() + "] and primary term [" + found.term() + "]";
         };
     }
 }

@@ -17,11 +17,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings requests to their shards' primaries, one call for each node, and holds them through a failover or a move.
@@ -39,8 +38,8 @@ final class Courier implements AutoCloseable {
     private final ClusterView cluster;
     private final Transport transport;
     private final Set<Delivery> open = ConcurrentHashMap.newKeySet();
-    private final ScheduledThreadPoolExecutor timer =
-            new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("write-retry").daemon().factory());
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("write-retry").daemon().factory());
 
     Courier(CatalogService catalog, ClusterView cluster, Transport transport) {
         this.catalog = catalog;
@@ -73,7 +72,8 @@ final class Courier implements AutoCloseable {
             }
             Call call = calls.computeIfAbsent(node, Call::new);
             call.add(attempt);
-            if (call.costBytes >= MAX_CALL_BYTES) Objects.requireNonNull(calls.remove(node)).start();
+            if (call.costBytes >= MAX_CALL_BYTES)
+                Objects.requireNonNull(calls.remove(node)).start();
         }
         calls.values().forEach(Call::start);
     }
@@ -96,7 +96,8 @@ final class Courier implements AutoCloseable {
 
     private void later(Delivery delivery, long pauseMillis) {
         try {
-            ScheduledFuture<?> _ = timer.schedule(() -> send(List.of(delivery), true), pauseMillis, TimeUnit.MILLISECONDS);
+            ScheduledFuture<?> _ =
+                    timer.schedule(() -> send(List.of(delivery), true), pauseMillis, TimeUnit.MILLISECONDS);
         } catch (java.util.concurrent.RejectedExecutionException e) {
             delivery.giveUp();
         }
@@ -125,15 +126,21 @@ final class Courier implements AutoCloseable {
         }
 
         void start() {
-            byte[] request = new Encoder().list(attempts, (attempt, out) -> attempt.envelope().writeTo(out)).toBytes();
-            CompletableFuture<byte[]> call = transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));
-            var _ = call.thenApply(bytes -> new Decoder(bytes).list(ShardReply::readFrom)).whenComplete((replies, failure) -> {
-                for (int i = 0; i < attempts.size(); i++) {
-                    settle(attempts.get(i), failure == null ? replies.get(i) : ShardReply.unknown(failure));
-                }
-            });
+            byte[] request = new Encoder()
+                    .list(attempts, (attempt, out) -> attempt.envelope().writeTo(out))
+                    .toBytes();
+            CompletableFuture<byte[]> call =
+                    transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));
+            var _ = call.thenApply(bytes -> new Decoder(bytes).list(ShardReply::readFrom))
+                    .whenComplete((replies, failure) -> {
+                        for (int i = 0; i < attempts.size(); i++) {
+                            settle(attempts.get(i), failure == null ? replies.get(i) : ShardReply.of(failure));
+                        }
+                    });
             // A paused node never answers, so let go of the call once its requests were answered elsewhere.
-            var _ = CompletableFuture.allOf(attempts.stream().map(attempt -> attempt.delivery().reply()).toArray(CompletableFuture[]::new))
+            var _ = CompletableFuture.allOf(attempts.stream()
+                            .map(attempt -> attempt.delivery().reply())
+                            .toArray(CompletableFuture[]::new))
                     .whenComplete((_, _) -> call.cancel(false));
         }
     }

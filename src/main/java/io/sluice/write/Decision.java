@@ -3,14 +3,13 @@ package io.sluice.write;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.RawJson;
 import io.sluice.common.SluiceException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
 import io.sluice.write.Outcome.Result;
+import java.util.List;
 import org.apache.lucene.index.IndexableField;
+import org.jspecify.annotations.Nullable;
 
 /** What one write does to the document that it finds. Deciding reads nothing else and changes nothing. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -19,7 +18,13 @@ sealed interface Decision {
     record Answer(Outcome outcome) implements Decision {}
 
     /** A write that lacks only its sequence number. A delete has no source and no fields. */
-    record Write(Result result, long version, @Nullable String routing, byte @Nullable [] source, List<IndexableField> fields) implements Decision {}
+    record Write(
+            Result result,
+            long version,
+            @Nullable String routing,
+            byte @Nullable [] source,
+            List<IndexableField> fields)
+            implements Decision {}
 
     record NeedsMapping(ObjectNode addition) implements Decision {}
 
@@ -38,17 +43,20 @@ sealed interface Decision {
     }
 
     private static Decision index(Operation operation, byte[] source, @Nullable Document current, Schema schema) {
-        if (!operation.condition().allows(current)) return new Answer(operation.condition().conflictWith(current));
+        if (!operation.condition().allows(current))
+            return new Answer(operation.condition().conflictWith(current));
         return put(operation, operation.routing(), source, current, schema);
     }
 
-    private static Decision update(Operation operation, Operation.Update update, @Nullable Document current, Schema schema) {
+    private static Decision update(
+            Operation operation, Operation.Update update, @Nullable Document current, Schema schema) {
         byte[] old = current == null ? null : current.source();
         if (current == null || old == null) {
             byte[] upsert = update.upsert();
             return upsert == null ? new Answer(new Outcome.Missing()) : index(operation, upsert, current, schema);
         }
-        if (!operation.condition().allows(current)) return new Answer(operation.condition().conflictWith(current));
+        if (!operation.condition().allows(current))
+            return new Answer(operation.condition().conflictWith(current));
         RawJson merged = PartialUpdate.merge(RawJson.of(old), RawJson.of(update.changes()));
         if (merged == null && update.detectNoop()) {
             return new Answer(new Outcome.Written(Result.NOOP, current.revision(), update.returnSource() ? old : null));
@@ -60,14 +68,21 @@ sealed interface Decision {
     private static Decision delete(Operation operation, @Nullable Document current) {
         Condition condition = operation.condition();
         if (!condition.allows(current)) return new Answer(condition.conflictWith(current));
-        return new Write(exists(current) ? Result.DELETED : Result.NOT_FOUND, condition.versionAfter(current), null, null, List.of());
+        return new Write(
+                exists(current) ? Result.DELETED : Result.NOT_FOUND,
+                condition.versionAfter(current),
+                null,
+                null,
+                List.of());
     }
 
-    private static Decision put(Operation operation, @Nullable String routing, byte[] source, @Nullable Document current, Schema schema) {
+    private static Decision put(
+            Operation operation, @Nullable String routing, byte[] source, @Nullable Document current, Schema schema) {
         Operation.requireWithinLimit(operation.id(), source.length);
         long version = operation.condition().versionAfter(current);
         return switch (DocumentParser.parse(schema, operation.id(), source)) {
-            case ParsedDocument.Fields parsed -> new Write(exists(current) ? Result.UPDATED : Result.CREATED, version, routing, source, parsed.fields());
+            case ParsedDocument.Fields parsed ->
+                new Write(exists(current) ? Result.UPDATED : Result.CREATED, version, routing, source, parsed.fields());
             case ParsedDocument.NeedsMapping needed -> new NeedsMapping(needed.addition());
         };
     }

@@ -31,7 +31,8 @@ final class Delivery {
      */
     record Patience(long startNanos, Duration hold, Duration limit) {
         static Patience from(Duration hold, Duration limit) {
-            return new Patience(System.nanoTime(), hold.isNegative() || hold.compareTo(limit) > 0 ? limit : hold, limit);
+            return new Patience(
+                    System.nanoTime(), hold.isNegative() || hold.compareTo(limit) > 0 ? limit : hold, limit);
         }
 
         long remainingMillis(Duration total) {
@@ -83,7 +84,8 @@ final class Delivery {
             }
             if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
                 awaitingReply = true;
-                latest = new Attempt(this, latest == null ? 0 : latest.number() + 1, node, new Envelope(shard, inDoubt, request));
+                latest = new Attempt(
+                        this, latest == null ? 0 : latest.number() + 1, node, new Envelope(shard, inDoubt, request));
                 return latest;
             }
         }
@@ -101,7 +103,8 @@ final class Delivery {
                 case ShardReply.NotHere _ -> {}
                 case ShardReply.Refused refused -> {
                     // A 429 tells the client that nothing was applied, which an earlier attempt may have made untrue.
-                    finished = request instanceof ShardRequest.Reads || (request instanceof ShardRequest.Writes && !inDoubt);
+                    finished = request instanceof ShardRequest.Reads
+                            || (request instanceof ShardRequest.Writes && !inDoubt);
                     lastProblem = refused.reason();
                 }
                 case ShardReply.Unknown unknown -> {
@@ -111,7 +114,8 @@ final class Delivery {
             }
             if (!finished) return true;
         }
-        if (answer instanceof ShardReply.Refused refused) reply.completeExceptionally(SluiceException.rejected(refused.reason()));
+        if (answer instanceof ShardReply.Refused refused)
+            reply.completeExceptionally(SluiceException.rejected(refused.reason()));
         else reply.complete(answer);
         return false;
     }
@@ -121,9 +125,12 @@ final class Delivery {
         synchronized (this) {
             if (finished) return;
             finished = true;
-            reason = "[" + index + "][" + shard.number() + "] gave no answer in " + -patience.remainingMillis(Duration.ZERO) + " ms";
+            reason = "[" + index + "][" + shard.number() + "] gave no answer in "
+                    + -patience.remainingMillis(Duration.ZERO) + " ms";
             if (request instanceof ShardRequest.Writes) {
-                reason += inDoubt || awaitingReply ? ", and the write may have been saved" : ", and the write was not saved";
+                reason += inDoubt || awaitingReply
+                        ? ", and the write may have been saved"
+                        : ", and the write was not saved";
             }
             reason += ". The last problem: " + lastProblem;
         }

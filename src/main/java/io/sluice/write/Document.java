@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param source null if the write deleted the document
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Document(String id, Revision revision, @Nullable String routing, byte @Nullable [] source) {
+public record Document(
+        String id, Revision revision, @Nullable String routing, byte @Nullable [] source) {
     static Document readFrom(Decoder in) {
         return new Document(in.string(), Revision.readFrom(in), in.optionalString(), in.optional(Decoder::bytes));
     }

@@ -24,7 +24,8 @@ final class InFlight {
     }
 
     synchronized String refusal(String what) {
-        return what + " has " + usedBytes + " bytes of document requests in flight (limit " + limitBytes + "). Nothing was applied; send the request again later";
+        return what + " has " + usedBytes + " bytes of document requests in flight (limit " + limitBytes
+                + "). Nothing was applied; send the request again later";
     }
 
     private long charge(long bytes) {

@@ -33,7 +33,8 @@ final class Ledger {
     static void requireFormat(Decoder in, int known, String what) {
         int format = in.count();
         if (format != known) {
-            throw new CorruptDataException("the " + what + " has format " + format + ", and this version of Sluice reads only " + known);
+            throw new CorruptDataException(
+                    "the " + what + " has format " + format + ", and this version of Sluice reads only " + known);
         }
     }
 
@@ -46,7 +47,8 @@ final class Ledger {
 
     void record(LogRecord record, long nowMillis) {
         if (record.number() != lastRecord + 1) {
-            throw new CorruptDataException("log record " + record.number() + " follows " + lastRecord + ": some are missing");
+            throw new CorruptDataException(
+                    "log record " + record.number() + " follows " + lastRecord + ": some are missing");
         }
         lastRecord = record.number();
         mappingVersion = Math.max(mappingVersion, record.mappingVersion());

@@ -52,7 +52,8 @@ public sealed interface Outcome {
             case Found found -> found.document().writeTo(out.number(1));
             case Missing _ -> out.number(2);
             case Conflict conflict -> out.number(3).optional(conflict.current(), Revision::writeTo);
-            case Failed(SluiceException cause) -> out.number(4).number(cause.status()).string(cause.type()).string(cause.reason());
+            case Failed(SluiceException cause) ->
+                out.number(4).number(cause.status()).string(cause.type()).string(cause.reason());
         }
     }
 }

@@ -62,14 +62,18 @@ final class Receipts {
 
     /** Encodes outcomes without what could be large: sources, and the tail of a reason. */
     static byte[] receipt(List<Outcome> outcomes) {
-        return new Encoder().list(outcomes, (outcome, out) -> brief(outcome).writeTo(out)).toBytes();
+        return new Encoder()
+                .list(outcomes, (outcome, out) -> brief(outcome).writeTo(out))
+                .toBytes();
     }
 
     private static Outcome brief(Outcome outcome) {
         return switch (outcome) {
             case Outcome.Written written -> new Outcome.Written(written.result(), written.revision(), null);
-            case Outcome.Failed(SluiceException cause) when cause.reason().length() > MAX_REASON_CHARS ->
-                new Outcome.Failed(new SluiceException(cause.status(), cause.type(), cause.reason().substring(0, MAX_REASON_CHARS)));
+            case Outcome.Failed(SluiceException cause)
+            when cause.reason().length() > MAX_REASON_CHARS ->
+                new Outcome.Failed(new SluiceException(
+                        cause.status(), cause.type(), cause.reason().substring(0, MAX_REASON_CHARS)));
             default -> outcome;
         };
     }
@@ -77,8 +81,12 @@ final class Receipts {
     void writeTo(Encoder out, long nowMillis) {
         out.number(senders.size());
         senders.forEach((id, sender) -> {
-            out.fixedLong(id).number(sender.mark).number((nowMillis - sender.heardMillis) / 1000).number(sender.outcomes.size());
-            sender.outcomes.forEach((number, receipt) -> out.number(number - sender.mark).bytes(receipt));
+            out.fixedLong(id)
+                    .number(sender.mark)
+                    .number((nowMillis - sender.heardMillis) / 1000)
+                    .number(sender.outcomes.size());
+            sender.outcomes.forEach(
+                    (number, receipt) -> out.number(number - sender.mark).bytes(receipt));
         });
     }
 
@@ -88,7 +96,8 @@ final class Receipts {
             senders.put(in.fixedLong(), sender);
             sender.mark = in.number();
             sender.heardMillis = nowMillis - in.count() * 1000L;
-            for (int receipts = in.count(); receipts > 0; receipts--) sender.outcomes.put(sender.mark + in.number(), in.bytes());
+            for (int receipts = in.count(); receipts > 0; receipts--)
+                sender.outcomes.put(sender.mark + in.number(), in.bytes());
         }
     }
 }

@@ -23,9 +23,10 @@ sealed interface ShardReply {
     /** This attempt may or may not have taken effect. */
     record Unknown(String reason) implements ShardReply {}
 
-    static ShardReply unknown(Throwable failure) {
+    static ShardReply of(Throwable failure) {
         Throwable cause = Failures.unwrap(failure);
-        return new Unknown(cause instanceof SluiceException known ? known.reason() : cause.toString());
+        if (!(cause instanceof SluiceException known)) return new Unknown(cause.toString());
+        return known.status() == 429 ? new Refused(known.reason()) : new Unknown(known.reason());
     }
 
     static ShardReply readFrom(Decoder in) {
@@ -41,7 +42,8 @@ sealed interface ShardReply {
 
     default void writeTo(Encoder out) {
         switch (this) {
-            case Done done -> out.number(0).list(done.outcomes(), Outcome::writeTo).number(done.maxSeqNo());
+            case Done done ->
+                out.number(0).list(done.outcomes(), Outcome::writeTo).number(done.maxSeqNo());
             case Counted counted -> counted.stats().writeTo(out.number(1));
             case NotHere _ -> out.number(2);
             case Refused refused -> out.number(3).string(refused.reason());

@@ -8,9 +8,18 @@ import io.sluice.common.Encoder;
  *
  * @param mergesRunning includes those that wait for replicas to fetch them, and forced merges that have yet to start
  */
-public record ShardStats(long docs, long deletedDocs, long segments, long mergesRunning, long indexTotal, long deleteTotal, long noopTotal, long getTotal) {
+public record ShardStats(
+        long docs,
+        long deletedDocs,
+        long segments,
+        long mergesRunning,
+        long indexTotal,
+        long deleteTotal,
+        long noopTotal,
+        long getTotal) {
     static ShardStats readFrom(Decoder in) {
-        return new ShardStats(in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number());
+        return new ShardStats(
+                in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number());
     }
 
     void writeTo(Encoder out) {

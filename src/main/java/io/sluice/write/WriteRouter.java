@@ -7,6 +7,7 @@ import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Token;
 import io.sluice.transport.Transport;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,8 +19,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-
-import java.security.SecureRandom;
 
 /** Takes document requests on any node and has the primaries carry them out. Thread-safe, and no call blocks. */
 public final class WriteRouter implements AutoCloseable {
@@ -69,12 +68,16 @@ public final class WriteRouter implements AutoCloseable {
      * @param hold how long to wait for a shard that has no primary, up to {@link #MAX_WAIT}
      */
     public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold) {
-        long cost = items.stream().mapToLong(item -> item.operation().costBytes()).sum();
-        if (!inFlight.tryAcquire(cost)) return CompletableFuture.failedFuture(SluiceException.rejected(inFlight.refusal("this node")));
+        long cost =
+                items.stream().mapToLong(item -> item.operation().costBytes()).sum();
+        if (!inFlight.tryAcquire(cost))
+            return CompletableFuture.failedFuture(SluiceException.rejected(inFlight.refusal("this node")));
         Outcome[] outcomes = new Outcome[items.size()];
         Map<ShardId, Share> shares = new LinkedHashMap<>();
         for (int i = 0; i < items.size(); i++) {
-            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(items, outcomes, hold)).positions.add(i);
+            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(items, outcomes, hold))
+                    .positions
+                    .add(i);
         }
         List<Delivery> first = new ArrayList<>(shares.size());
         Delivery.Patience patience = Delivery.Patience.from(hold, MAX_WAIT);
@@ -82,16 +85,25 @@ public final class WriteRouter implements AutoCloseable {
                 .map(share -> share.send(patience, first::add).thenCompose(_ -> share.awaitVisible(refresh)))
                 .toArray(CompletableFuture[]::new);
         courier.deliver(first);
-        return CompletableFuture.allOf(done).whenComplete((_, _) -> inFlight.release(cost)).thenApply(_ -> {
-            SortedMap<ShardId, Long> seqNos = new TreeMap<>();
-            shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo));
-            return new Results(Arrays.asList(outcomes), new Token(seqNos));
-        });
+        return CompletableFuture.allOf(done)
+                .whenComplete((_, _) -> inFlight.release(cost))
+                .thenApply(_ -> {
+                    SortedMap<ShardId, Long> seqNos = new TreeMap<>();
+                    shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo));
+                    return new Results(Arrays.asList(outcomes), new Token(seqNos));
+                });
     }
 
     /** Completes once every copy that may serve has every write that was acknowledged before the call. */
-    public CompletableFuture<Void> refresh(Map<ShardId, String> indexNames) {
-        return all(ask(indexNames, new ShardRequest.Refresh(), MAX_WAIT));
+    public CompletableFuture<Void> refresh(List<IndexMetadata> indices) {
+        return all(ask(shardsOf(indices), new ShardRequest.Refresh(), MAX_WAIT));
+    }
+
+    /** As {@link #refresh}, for just the items' shards. */
+    public CompletableFuture<Void> refreshShardsOf(List<Item> items) {
+        Map<ShardId, String> names = new LinkedHashMap<>();
+        items.forEach(item -> names.put(item.shard(), item.index().name()));
+        return all(ask(names, new ShardRequest.Refresh(), MAX_WAIT));
     }
 
     /**
@@ -99,8 +111,8 @@ public final class WriteRouter implements AutoCloseable {
      *
      * @param maxSegments 0 to merge no more than the merge policy would
      */
-    public CompletableFuture<Void> forceMerge(Map<ShardId, String> indexNames, int maxSegments, boolean onlyDeletes) {
-        return all(ask(indexNames, new ShardRequest.Merge(maxSegments, onlyDeletes), MAX_MERGE_WAIT));
+    public CompletableFuture<Void> forceMerge(List<IndexMetadata> indices, int maxSegments, boolean onlyDeletes) {
+        return all(ask(shardsOf(indices), new ShardRequest.Merge(maxSegments, onlyDeletes), MAX_MERGE_WAIT));
     }
 
     /** The primaries' figures. A shard whose primary does not answer at once is left out. */
@@ -110,7 +122,8 @@ public final class WriteRouter implements AutoCloseable {
         return all(deliveries).handle((_, _) -> {
             Map<ShardId, ShardStats> stats = new TreeMap<>();
             for (Delivery delivery : deliveries) {
-                if (!delivery.reply().isCompletedExceptionally() && delivery.reply().join() instanceof ShardReply.Counted counted) {
+                if (!delivery.reply().isCompletedExceptionally()
+                        && delivery.reply().join() instanceof ShardReply.Counted counted) {
                     stats.put(delivery.shard(), counted.stats());
                 }
             }
@@ -119,7 +132,7 @@ public final class WriteRouter implements AutoCloseable {
     }
 
     /** Every shard of the indices, with the name of its index. */
-    public static Map<ShardId, String> shardsOf(List<IndexMetadata> indices) {
+    private static Map<ShardId, String> shardsOf(List<IndexMetadata> indices) {
         Map<ShardId, String> names = new LinkedHashMap<>();
         for (IndexMetadata index : indices) index.shardIds().forEach(shard -> names.put(shard, index.name()));
         return names;
@@ -171,7 +184,9 @@ public final class WriteRouter implements AutoCloseable {
             Item first = items.get(positions.get(answered));
             List<Operation> batch = nextBatch();
             Stamp stamp = first.operation().writes() ? stamps.open(first.shard()) : null;
-            ShardRequest request = stamp == null ? new ShardRequest.Reads(batch) : new ShardRequest.Writes(stamp, first.index().mappingVersion(), batch);
+            ShardRequest request = stamp == null
+                    ? new ShardRequest.Reads(batch)
+                    : new ShardRequest.Writes(stamp, first.index().mappingVersion(), batch);
             Delivery delivery = new Delivery(first.index().name(), first.shard(), request, patience);
             CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
                 if (stamp != null) stamps.finish(first.shard(), stamp);
@@ -201,8 +216,12 @@ public final class WriteRouter implements AutoCloseable {
 
         /** Later batches are not sent, or they would overtake the client's retry of this one. */
         private void failRest(int sent, SluiceException cause) {
-            SluiceException unsent = cause.status() < 500 ? cause : Delivery.unavailable("this item was not sent, after earlier ones for its shard got no answer, and the write was not saved");
-            for (int i = 0; answered < positions.size(); i++) outcomes[positions.get(answered++)] = new Outcome.Failed(i < sent ? cause : unsent);
+            SluiceException unsent = cause.status() < 500
+                    ? cause
+                    : Delivery.unavailable(
+                            "this item was not sent, after earlier ones for its shard got no answer, and the write was not saved");
+            for (int i = 0; answered < positions.size(); i++)
+                outcomes[positions.get(answered++)] = new Outcome.Failed(i < sent ? cause : unsent);
         }
 
         CompletableFuture<Void> awaitVisible(Refresh refresh) {
@@ -212,11 +231,16 @@ public final class WriteRouter implements AutoCloseable {
             Item first = items.get(positions.getFirst());
             long interval = first.index().refreshMillis();
             boolean publishNow = refresh == Refresh.NOW || interval < 0 || interval > MAX_REFRESH_WAIT_MILLIS;
-            Delivery delivery = new Delivery(first.index().name(), first.shard(), new ShardRequest.AwaitVisible(maxSeqNo, publishNow), Delivery.Patience.from(MAX_WAIT, MAX_WAIT));
+            Delivery delivery = new Delivery(
+                    first.index().name(),
+                    first.shard(),
+                    new ShardRequest.AwaitVisible(maxSeqNo, publishNow),
+                    Delivery.Patience.from(MAX_WAIT, MAX_WAIT));
             courier.deliver(List.of(delivery));
             return delivery.reply().handle((_, failure) -> {
                 if (failure != null) {
-                    Outcome unseen = new Outcome.Failed(Delivery.unavailable("the write was saved, but searches may not show it yet: " + failure.getMessage()));
+                    Outcome unseen = new Outcome.Failed(Delivery.unavailable(
+                            "the write was saved, but searches may not show it yet: " + failure.getMessage()));
                     for (int i : positions) {
                         if (outcomes[i] instanceof Outcome.Written) outcomes[i] = unseen;
                     }

@@ -1,0 +1,78 @@
+package io.sluice.rest.document;
+
+import io.sluice.common.SluiceException;
+import io.sluice.common.SourceFilter;
+import io.sluice.common.Token;
+import io.sluice.rest.RestRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that several document endpoints share, with OpenSearch's wording. */
+final class Checks {
+    static final int MAX_ID_BYTES = 512;
+
+    private Checks() {}
+
+    static SluiceException invalid(String problem) {
+        return new SluiceException(
+                400, "action_request_validation_exception", "Validation Failed: 1: " + problem + ";");
+    }
+
+    static void id(String id) {
+        if (id.isEmpty()) throw SluiceException.illegalArgument("if _id is specified it must not be empty");
+        wellFormed("_id", id);
+        int bytes = id.getBytes(StandardCharsets.UTF_8).length;
+        if (bytes > MAX_ID_BYTES) {
+            String shown = id.length() > 2 * MAX_ID_BYTES ? id.substring(0, MAX_ID_BYTES) + "..." : id;
+            throw invalid("id [" + shown + "] is too long, must be no longer than " + MAX_ID_BYTES + " bytes but was: "
+                    + bytes);
+        }
+    }
+
+    /** UTF-8 cannot hold half of a surrogate pair, so two such ids would become the same one. */
+    static void wellFormed(String name, String text) {
+        for (int i = 0; i < text.length(); ) {
+            int c = text.codePointAt(i);
+            if (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE) {
+                throw SluiceException.illegalArgument("[" + name + "] has an unpaired surrogate at position " + i);
+            }
+            i += Character.charCount(c);
+        }
+    }
+
+    static long number(String name, String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw SluiceException.illegalArgument(
+                    "Failed to parse long parameter [" + name + "] with value [" + text + "]");
+        }
+    }
+
+    static boolean flag(String name, String text) {
+        return new RestRequest("", Map.of(name, text), new byte[0]).flag(name, false);
+    }
+
+    static String versionType(String text) {
+        return switch (text) {
+            case "internal", "external", "external_gte" -> text;
+            case "external_gt" -> "external";
+            default -> throw SluiceException.illegalArgument("No version type match [" + text + "]");
+        };
+    }
+
+    static @Nullable SourceFilter sourceFilter(RestRequest request) {
+        return SourceFilter.fromParameters(
+                request.param("_source"), request.param("_source_includes"), request.param("_source_excludes"));
+    }
+
+    /** The token that the answer is to extend, or null if the request asks for none. */
+    static @Nullable Token token(RestRequest request) {
+        return switch (request.param("token", "false")) {
+            case "false" -> null;
+            case "", "true" -> Token.EMPTY;
+            default -> Token.parse(request.required("token"));
+        };
+    }
+}
