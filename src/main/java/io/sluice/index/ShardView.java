@@ -12,6 +12,9 @@ public interface ShardView extends AutoCloseable {
     /** The same instance for every view of this checkpoint. Segments keep their core cache key across checkpoints. */
     DirectoryReader reader();
 
+    /** Says that reading failed in a way that a damaged file could explain, so that the files are checked again. */
+    default void reportReadFailure() {}
+
     @Override
     void close();
 }

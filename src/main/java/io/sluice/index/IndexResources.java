@@ -1,0 +1,98 @@
+package io.sluice.index;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The threads and memory that all the shards of one node share. */
+public final class IndexResources implements AutoCloseable {
+    private static final int MAX_QUEUED_RELEASES = 4096;
+
+    private final Limits limits;
+    private final AtomicLong heapBytesLeft;
+    private final MergeLanes mergeLanes = new MergeLanes(Runtime.getRuntime().availableProcessors());
+    private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(daemons("file-watch"));
+    private final ScheduledExecutorService scrubber = Executors.newSingleThreadScheduledExecutor(daemons("file-scrub"));
+    private final ExecutorService releaser = new ThreadPoolExecutor(
+            2,
+            2,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_RELEASES),
+            daemons("index-release"),
+            (task, _) -> task.run());
+    private final Set<FileAudit> audits = ConcurrentHashMap.newKeySet();
+
+    public IndexResources() {
+        this(Limits.standard());
+    }
+
+    IndexResources(Limits limits) {
+        this.limits = limits;
+        this.heapBytesLeft = new AtomicLong(limits.heapBytes());
+        long pause = limits.auditInterval().toMillis();
+        watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);
+        scrubber.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::scrub), pause, pause, TimeUnit.MILLISECONDS);
+    }
+
+    static ThreadFactory daemons(String name) {
+        return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+    }
+
+    Limits limits() {
+        return limits;
+    }
+
+    MergeLanes mergeLanes() {
+        return mergeLanes;
+    }
+
+    Set<FileAudit> audits() {
+        return audits;
+    }
+
+    /** For unmapping and freeing files, which can take longer than a search or a refresh may wait. */
+    Executor releaser() {
+        return releaser;
+    }
+
+    boolean tryReserveHeap(int bytes) {
+        return heapBytesLeft.getAndUpdate(left -> left >= bytes ? left - bytes : left) >= bytes;
+    }
+
+    void releaseHeap(int bytes) {
+        heapBytesLeft.addAndGet(bytes);
+    }
+
+    /** The heap that copies of small files take now. */
+    public long heapBytesUsed() {
+        return limits.heapBytes() - heapBytesLeft.get();
+    }
+
+    /** Close the shards first. */
+    @Override
+    public void close() {
+        watcher.shutdown();
+        scrubber.shutdown();
+        releaser.shutdown();
+    }
+
+    /**
+     * @param heapBytes the most heap that copies of small files may take
+     * @param recordedFileBytes files of this size or more are synced and recorded, so that a restart need not read them
+     */
+    record Limits(long heapBytes, long recordedFileBytes, Duration auditInterval) {
+        static Limits standard() {
+            return new Limits(Runtime.getRuntime().maxMemory() / 8, 32 << 20, Duration.ofSeconds(2));
+        }
+    }
+}

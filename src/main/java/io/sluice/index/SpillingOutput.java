@@ -1,0 +1,127 @@
+package io.sluice.index;
+
+import io.sluice.shard.IndexFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that a writer is making. It grows in memory while it is small and streams to disk after that, and its
+ * checksums, Lucene's and ours, are taken on the way.
+ */
+final class SpillingOutput extends IndexOutput {
+    private static final int FIRST_BUFFER_BYTES = 512;
+    /** The JDK copies each write through a native buffer of the same size, and keeps that for the thread's life. */
+    private static final int MAX_WRITE_BYTES = 512 << 10;
+
+    private final WriterDirectory directory;
+    private final CRC32 luceneChecksum = new CRC32();
+    private final CRC32C fileChecksum = new CRC32C();
+    private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
+    private int buffered;
+    /** How much of the buffer Lucene's checksum covers. */
+    private int summed;
+
+    private long spilled;
+    private @Nullable FileChannel channel;
+    private boolean closed;
+
+    SpillingOutput(WriterDirectory directory, String name) {
+        super(name, name);
+        this.directory = directory;
+    }
+
+    static void writeFully(FileChannel channel, long position, byte[] bytes, int offset, int length)
+            throws IOException {
+        for (int done = 0; done < length; ) {
+            ByteBuffer part = ByteBuffer.wrap(bytes, offset + done, Math.min(length - done, MAX_WRITE_BYTES));
+            done += channel.write(part, position + done);
+        }
+    }
+
+    @Override
+    public void writeByte(byte value) throws IOException {
+        if (buffered == buffer.length) makeRoom(1);
+        buffer[buffered++] = value;
+    }
+
+    @Override
+    public void writeBytes(byte[] bytes, int offset, int length) throws IOException {
+        for (int done = 0; done < length; ) {
+            if (buffered == buffer.length) makeRoom(length - done);
+            int count = Math.min(length - done, buffer.length - buffered);
+            System.arraycopy(bytes, offset + done, buffer, buffered, count);
+            buffered += count;
+            done += count;
+        }
+    }
+
+    @Override
+    public void copyBytes(DataInput input, long length) throws IOException {
+        for (long done = 0; done < length; ) {
+            if (buffered == buffer.length) makeRoom(length - done);
+            int count = (int) Math.min(length - done, buffer.length - buffered);
+            input.readBytes(buffer, buffered, count);
+            buffered += count;
+            done += count;
+        }
+    }
+
+    private void makeRoom(long wanted) throws IOException {
+        if (buffer.length == WholeFile.SMALL_BYTES) spill();
+        else
+            buffer = Arrays.copyOf(
+                    buffer, Math.clamp(Math.max(buffered + wanted, 2L * buffered), 0, WholeFile.SMALL_BYTES));
+    }
+
+    private void spill() throws IOException {
+        directory.ensureWritable();
+        if (channel == null) channel = directory.createOnDisk(getName());
+        writeFully(channel, spilled, buffer, 0, buffered);
+        updateLuceneChecksum();
+        fileChecksum.update(buffer, 0, buffered);
+        spilled += buffered;
+        buffered = 0;
+        summed = 0;
+    }
+
+    private void updateLuceneChecksum() {
+        luceneChecksum.update(buffer, summed, buffered - summed);
+        summed = buffered;
+    }
+
+    @Override
+    public long getFilePointer() {
+        return spilled + buffered;
+    }
+
+    @Override
+    public long getChecksum() {
+        updateLuceneChecksum();
+        return luceneChecksum.getValue();
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (closed) return;
+        closed = true;
+        byte[] content = channel == null ? Arrays.copyOf(buffer, buffered) : null;
+        if (content != null && !SegmentFiles.isShipped(getName())) {
+            directory.keepInMemory(getName(), content);
+            return;
+        }
+        try {
+            spill();
+        } finally {
+            IOUtils.close(channel);
+        }
+        directory.folder.markWhole(new IndexFile(getName(), spilled, (int) fileChecksum.getValue()), content);
+    }
+}
