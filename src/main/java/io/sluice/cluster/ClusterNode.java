@@ -21,13 +21,14 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
     public void statusChanged() {}
 
     public CompletableFuture<Void> leave() {
-        throw new UnsupportedOperationException();
+        return new CompletableFuture<>();
     }
 
     public boolean isController() {
-        throw new UnsupportedOperationException();
+        return false;
     }
 
+    @SuppressWarnings("DoNotCallSuggester")
     public ClusterAdmin admin() {
         throw new UnsupportedOperationException();
     }
