@@ -1,13 +1,15 @@
 package io.sluice.cluster;
 
+import io.sluice.security.Security;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one node takes part in the cluster.
  *
  * @param transportAddress the {@code host:port} at which other nodes reach it, which need not be the one it binds
  * @param coordinators a ZooKeeper connect string
- * @param storeRps the store's cap on requests a second, for the whole cluster
+ * @param storeRps the store's cap on requests a second, for the whole cluster, or 0 for none
  * @param replaceAfter how long a node may be absent before its replicas are built elsewhere
  */
 public record ClusterSettings(
@@ -17,15 +19,15 @@ public record ClusterSettings(
         String transportAddress,
         String coordinators,
         double storeRps,
-        Duration replaceAfter) {
+        Duration replaceAfter, @Nullable Security security) {
     public ClusterSettings {
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
             throw new IllegalArgumentException(
                     "a node name is 1 to 64 letters, digits, dots, dashes or underscores, and starts with a letter or digit: ["
                             + name + "]");
         }
-        if (!(storeRps > 0))
-            throw new IllegalArgumentException("the store's request cap must be above 0, was " + storeRps);
+        if (!(storeRps >= 0))
+            throw new IllegalArgumentException("the store's request cap must be 0 or more, was " + storeRps);
         if (replaceAfter.isNegative())
             throw new IllegalArgumentException("the time before an absent node is replaced is negative");
     }

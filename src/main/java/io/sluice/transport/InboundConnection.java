@@ -7,7 +7,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.sluice.common.CorruptDataException;
 import io.sluice.common.Decoder;
-import io.sluice.transport.Frame.Type;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +46,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         Frame frame = Frame.readFrom(bytes);
         if (caller == null) {
             greet(frame);
-        } else if (frame.type() == Type.REQUEST) {
+        } else if (frame.type() == Frame.Type.REQUEST) {
             run(caller, frame.call(), frame.label(), frame.body());
-        } else if (frame.type() == Type.CANCEL) {
+        } else if (frame.type() == Frame.Type.CANCEL) {
             CompletableFuture<byte[]> work = running.remove(frame.call());
             if (work != null) work.cancel(false);
         }
@@ -61,7 +60,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         long now = System.nanoTime();
         if (caller == null || now - pulsedAtNanos < PULSE_EVERY_NANOS) return;
         pulsedAtNanos = now;
-        Frame.of(Type.PULSE, 0).sendOn(channel);
+        Frame.of(Frame.Type.PULSE, 0).sendOn(channel);
     }
 
     /** A caller that does not read its replies gets no more work done. */
@@ -84,7 +83,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void greet(Frame hello) {
-        if (hello.type() != Type.HELLO) throw new CorruptDataException("a connection must start with a greeting");
+        if (hello.type() != Frame.Type.HELLO) throw new CorruptDataException("a connection must start with a greeting");
         Decoder in = new Decoder(hello.body());
         int version = in.count();
         if (version != Frame.PROTOCOL_VERSION) {
@@ -97,7 +96,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         }
         caller = from;
-        Frame.of(Type.REPLY, 0).sendOn(channel);
+        Frame.of(Frame.Type.REPLY, 0).sendOn(channel);
     }
 
     private void refuse(String reason) {
@@ -117,6 +116,6 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static Frame answer(int call, String action, byte[] reply, @Nullable Throwable failure) {
         if (failure != null) return Frame.failure(call, Handlers.explain(action, failure));
         if (reply.length > Frame.MAX_BODY_BYTES) return Frame.failure(call, Frame.tooLarge("reply to", action, reply));
-        return new Frame(Type.REPLY, call, "", reply);
+        return new Frame(Frame.Type.REPLY, call, "", reply);
     }
 }

@@ -11,7 +11,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.sluice.common.Encoder;
-import io.sluice.transport.Frame.Type;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -80,7 +79,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Counts one more tick without a sign of life, asks for one, and returns the count. */
     int tick() {
-        if (++silentTicks > 1 && ready) Frame.of(Type.PULSE, 0).sendOn(channel);
+        if (++silentTicks > 1 && ready) Frame.of(Frame.Type.PULSE, 0).sendOn(channel);
         return silentTicks;
     }
 
@@ -91,7 +90,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         reply.whenComplete((_, failure) -> {
             if (failure != null) EventLoops.run(channel.eventLoop(), () -> cancel(call));
         });
-        new Frame(Type.REQUEST, call, action, request).sendOn(channel);
+        new Frame(Frame.Type.REQUEST, call, action, request).sendOn(channel);
     }
 
     void close(String reason, boolean timedOut) {
@@ -109,10 +108,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
         Frame frame = Frame.readFrom(bytes);
-        if (closed || frame.type() == Type.PULSE) return;
+        if (closed || frame.type() == Frame.Type.PULSE) return;
         if (ready) {
             complete(frame);
-        } else if (frame.type() == Type.REPLY) {
+        } else if (frame.type() == Frame.Type.REPLY) {
             ready = true;
             link.onReady(this);
         } else {
@@ -157,17 +156,17 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 .number(Frame.PROTOCOL_VERSION)
                 .string(wiring.localNode())
                 .string(node);
-        new Frame(Type.HELLO, 0, "", hello.toBytes()).sendOn(channel);
+        new Frame(Frame.Type.HELLO, 0, "", hello.toBytes()).sendOn(channel);
     }
 
     private void complete(Frame answer) {
         CompletableFuture<byte[]> reply = awaited.remove(answer.call());
         if (reply == null) return;
-        if (answer.type() == Type.REPLY) reply.complete(answer.body());
+        if (answer.type() == Frame.Type.REPLY) reply.complete(answer.body());
         else reply.completeExceptionally(answer.asFailure());
     }
 
     private void cancel(int call) {
-        if (awaited.remove(call) != null) Frame.of(Type.CANCEL, call).sendOn(channel);
+        if (awaited.remove(call) != null) Frame.of(Frame.Type.CANCEL, call).sendOn(channel);
     }
 }

@@ -13,6 +13,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.VertxInternal;
+import io.sluice.security.Security;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -49,15 +50,16 @@ public final class TcpTransport implements Transport, AutoCloseable {
      *
      * @param bindHost also the source of outgoing connections, unless it is the wildcard address
      * @param port 0 for any free one
-     * @param tls with it, both ends of every connection must show a certificate that it trusts
+     * @param security with it, both ends of every connection must show a certificate from the cluster's authority
      */
     public TcpTransport(
-            Vertx vertx, String localNode, String bindHost, int port, AddressBook addresses, @Nullable SSLContext tls) {
+            Vertx vertx, String localNode, String bindHost, int port, AddressBook addresses, @Nullable Security security) {
         this.localNode = localNode;
         this.addresses = addresses;
         InetSocketAddress bind = new InetSocketAddress(bindHost, port);
         if (bind.isUnresolved()) throw new IllegalArgumentException("cannot listen on unknown host [" + bindHost + "]");
-        EventLoopGroup sharedLoops = ((VertxInternal) vertx).nettyEventLoopGroup();
+        SSLContext tls = security == null ? null : mutualTls(vertx, security);
+EventLoopGroup sharedLoops = ((VertxInternal) vertx).nettyEventLoopGroup();
         this.lanes = Stream.of(Lane.values())
                 .map(lane -> new Wiring(
                         localNode,
@@ -113,7 +115,12 @@ public final class TcpTransport implements Transport, AutoCloseable {
         controlLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private Channel listen(InetSocketAddress bind) {
+    private static SSLContext mutualTls(Vertx vertx, Security security) {
+try { SSLContext context = SSLContext.getInstance("TLSv1.3");
+context.init(security.keyCertOptions().getKeyManagerFactory(vertx).getKeyManagers(), security.trustManagers(), null);
+return context; } catch (Exception e) { throw new IllegalArgumentException("cannot use the key in " + security.identityFile(), e); } }
+
+private Channel listen(InetSocketAddress bind) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(controlLoop)
                 .channel(NioServerSocketChannel.class)

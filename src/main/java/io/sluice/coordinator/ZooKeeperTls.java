@@ -1,0 +1,21 @@
+package io.sluice.coordinator;
+
+import java.util.Map;
+
+import io.sluice.security.Security;
+
+/** ZooKeeper's settings for mutual TLS, which are the same for clients, servers and peers but for their prefix. */
+final class ZooKeeperTls {
+    private ZooKeeperTls() {}
+
+    static Map<String, String> settings(String prefix, Security security) {
+        return Map.of(
+                prefix + "keyStore.location", security.identityFile().toString(),
+                prefix + "keyStore.type", "PEM",
+                prefix + "trustStore.location", security.authorityFile().toString(),
+                prefix + "trustStore.type", "PEM",
+                prefix + "clientAuth", "need",
+                // The authority has signed one certificate, which every process shows, so a host name would add nothing.
+                prefix + "hostnameVerification", "false");
+    }
+}
