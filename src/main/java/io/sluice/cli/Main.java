@@ -1,6 +1,7 @@
 package io.sluice.cli;
 
 import io.sluice.common.Failures;
+import io.sluice.coordinator.CoordinatorCommand;
 import io.sluice.launch.DownCommand;
 import io.sluice.launch.StartCommand;
 import io.sluice.launch.UpCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
             UpCommand.class,
             DownCommand.class,
             StartCommand.class,
+            CoordinatorCommand.class,
             SecureCommand.class,
             UserCommand.class,
             CommandLine.HelpCommand.class,

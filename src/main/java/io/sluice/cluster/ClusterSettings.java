@@ -19,7 +19,8 @@ public record ClusterSettings(
         String transportAddress,
         String coordinators,
         double storeRps,
-        Duration replaceAfter, @Nullable Security security) {
+        Duration replaceAfter,
+        @Nullable Security security) {
     public ClusterSettings {
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
             throw new IllegalArgumentException(

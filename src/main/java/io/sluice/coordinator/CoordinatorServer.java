@@ -1,17 +1,14 @@
 package io.sluice.coordinator;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerConfig;
@@ -20,6 +17,8 @@ import org.apache.zookeeper.server.ZooKeeperServerMain;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An embedded ZooKeeper that forgets everything when it starts. An old disk, an empty disk and a plain restart are then one
@@ -39,8 +38,10 @@ public final class CoordinatorServer implements AutoCloseable {
     /** Serves until {@link #close}, and throws if it cannot. */
     public void run() throws Exception {
         Files.createDirectories(settings.directory());
-        try (FileChannel lock = FileChannel.open(settings.directory().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            if (lock.tryLock() == null) throw new IllegalStateException("another coordinator is using " + settings.directory());
+        try (FileChannel lock = FileChannel.open(
+                settings.directory().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null)
+                throw new IllegalStateException("another coordinator is using " + settings.directory());
             while (!closed.isDone()) runFromEmpty();
         }
     }
@@ -52,7 +53,8 @@ public final class CoordinatorServer implements AutoCloseable {
 
     private void runFromEmpty() throws Exception {
         QuorumPeerConfig config = forgetAndConfigure();
-        var purger = new DatadirCleanupManager(config.getDataDir(), config.getDataLogDir(), config.getSnapRetainCount(), 1);
+        var purger =
+                new DatadirCleanupManager(config.getDataDir(), config.getDataLogDir(), config.getSnapRetainCount(), 1);
         purger.start();
         try {
             if (settings.members().isEmpty()) runAlone(config);
@@ -112,7 +114,8 @@ public final class CoordinatorServer implements AutoCloseable {
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
             ZooKeeperServer server = peer.getActiveServer();
             boolean serving = server != null && server.isRunning();
-            if (serving && !wasServing) LOG.info("serving on {}:{}, {}", settings.bindHost(), settings.port(), peer.getServerState());
+            if (serving && !wasServing)
+                LOG.info("serving on {}:{}, {}", settings.bindHost(), settings.port(), peer.getServerState());
             wasServing = serving;
             outOfQuorumSeconds = serving ? 0 : outOfQuorumSeconds + 1;
         }

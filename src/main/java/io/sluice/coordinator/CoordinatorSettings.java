@@ -1,12 +1,11 @@
 package io.sluice.coordinator;
 
+import io.sluice.security.Security;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-
-import io.sluice.security.Security;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One coordinator process.
@@ -14,11 +13,19 @@ import java.util.Properties;
  * @param id this member's position in {@code members}, from 1
  * @param members {@code host:quorumPort:electionPort} of every member, or none for a coordinator that runs alone
  */
-public record CoordinatorSettings(Path directory, String bindHost, int port, int id, List<String> members, @Nullable Security security) {
+public record CoordinatorSettings(
+        Path directory,
+        String bindHost,
+        int port,
+        int id,
+        List<String> members,
+        @Nullable Security security) {
     public CoordinatorSettings {
         members = List.copyOf(members);
-        if (port < 1 || port > 0xFFFF) throw new IllegalArgumentException("--port must be from 1 to 65535, was " + port);
-        if (members.size() == 1) throw new IllegalArgumentException("--members needs at least two; leave it out to run alone");
+        if (port < 1 || port > 0xFFFF)
+            throw new IllegalArgumentException("--port must be from 1 to 65535, was " + port);
+        if (members.size() == 1)
+            throw new IllegalArgumentException("--members needs at least two; leave it out to run alone");
         if (members.isEmpty() ? id != 0 : id < 1 || id > members.size()) {
             throw new IllegalArgumentException("--id must be this member's position in --members, counting from 1");
         }

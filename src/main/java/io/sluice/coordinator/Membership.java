@@ -1,23 +1,22 @@
 package io.sluice.coordinator;
 
 import io.sluice.common.Failures;
+import io.sluice.security.Security;
 import io.sluice.transport.HostAndPort;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.sluice.security.Security;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.util.concurrent.Semaphore;
 
 /** Keeps this node registered and in the election, whatever happens to the coordinator. Any thread may call it. */
 public final class Membership implements AutoCloseable {
@@ -31,7 +30,8 @@ public final class Membership implements AutoCloseable {
     private final @Nullable Security security;
     private final Registration self;
     private final Runnable onChange;
-    private final Thread thread = Thread.ofPlatform().name("membership").daemon().unstarted(this::run);
+    private final Thread thread =
+            Thread.ofPlatform().name("membership").daemon().unstarted(this::run);
     private final Semaphore wakeUps = new Semaphore(0);
     private final CompletableFuture<Void> started = new CompletableFuture<>();
     private volatile @Nullable Session session;
@@ -162,7 +162,8 @@ public final class Membership implements AutoCloseable {
             rivalReported = false;
         } else if (!rivalReported && System.nanoTime() - rivalSinceNanos > NAME_WAIT_NANOS) {
             rivalReported = true;
-            String problem = "the name [" + self.name() + "] belongs to a live node at " + holder.transportAddress() + ". Give each node its own --name.";
+            String problem = "the name [" + self.name() + "] belongs to a live node at " + holder.transportAddress()
+                    + ". Give each node its own --name.";
             if (!started.completeExceptionally(new IllegalStateException(problem))) LOG.error(problem);
         }
     }

@@ -2,6 +2,7 @@ package io.sluice.coordinator;
 
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
+import io.sluice.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,9 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-
-import io.sluice.security.Security;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.recipes.cache.ChildData;
@@ -26,6 +24,7 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One ZooKeeper session and this node's entries in it. It is never repaired: {@link Membership} throws it away and opens
@@ -147,11 +146,12 @@ final class Session implements AutoCloseable {
                     .collect(Collectors.toUnmodifiableMap(Registration::name, node -> node));
             onChange.run();
         };
-        cache.listenable().addListener(CuratorCacheListener.builder()
-                .forAll((_, _, _) -> publish.run())
-                .forInitialized(publish)
-                .afterInitialized()
-                .build());
+        cache.listenable()
+                .addListener(CuratorCacheListener.builder()
+                        .forAll((_, _, _) -> publish.run())
+                        .forInitialized(publish)
+                        .afterInitialized()
+                        .build());
         registered = null;
         watcher = cache;
         cache.start();

@@ -1,8 +1,7 @@
 package io.sluice.coordinator;
 
-import java.util.Map;
-
 import io.sluice.security.Security;
+import java.util.Map;
 
 /** ZooKeeper's settings for mutual TLS, which are the same for clients, servers and peers but for their prefix. */
 final class ZooKeeperTls {
@@ -15,7 +14,8 @@ final class ZooKeeperTls {
                 prefix + "trustStore.location", security.authorityFile().toString(),
                 prefix + "trustStore.type", "PEM",
                 prefix + "clientAuth", "need",
-                // The authority has signed one certificate, which every process shows, so a host name would add nothing.
+                // The authority has signed one certificate, which every process shows, so a host name would add
+                // nothing.
                 prefix + "hostnameVerification", "false");
     }
 }

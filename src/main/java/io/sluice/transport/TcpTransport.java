@@ -11,9 +11,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sluice.security.Security;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.VertxInternal;
-import io.sluice.security.Security;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -53,13 +53,18 @@ public final class TcpTransport implements Transport, AutoCloseable {
      * @param security with it, both ends of every connection must show a certificate from the cluster's authority
      */
     public TcpTransport(
-            Vertx vertx, String localNode, String bindHost, int port, AddressBook addresses, @Nullable Security security) {
+            Vertx vertx,
+            String localNode,
+            String bindHost,
+            int port,
+            AddressBook addresses,
+            @Nullable Security security) {
         this.localNode = localNode;
         this.addresses = addresses;
         InetSocketAddress bind = new InetSocketAddress(bindHost, port);
         if (bind.isUnresolved()) throw new IllegalArgumentException("cannot listen on unknown host [" + bindHost + "]");
         SSLContext tls = security == null ? null : mutualTls(vertx, security);
-EventLoopGroup sharedLoops = ((VertxInternal) vertx).nettyEventLoopGroup();
+        EventLoopGroup sharedLoops = ((VertxInternal) vertx).nettyEventLoopGroup();
         this.lanes = Stream.of(Lane.values())
                 .map(lane -> new Wiring(
                         localNode,
@@ -116,11 +121,19 @@ EventLoopGroup sharedLoops = ((VertxInternal) vertx).nettyEventLoopGroup();
     }
 
     private static SSLContext mutualTls(Vertx vertx, Security security) {
-try { SSLContext context = SSLContext.getInstance("TLSv1.3");
-context.init(security.keyCertOptions().getKeyManagerFactory(vertx).getKeyManagers(), security.trustManagers(), null);
-return context; } catch (Exception e) { throw new IllegalArgumentException("cannot use the key in " + security.identityFile(), e); } }
+        try {
+            SSLContext context = SSLContext.getInstance("TLSv1.3");
+            context.init(
+                    security.keyCertOptions().getKeyManagerFactory(vertx).getKeyManagers(),
+                    security.trustManagers(),
+                    null);
+            return context;
+        } catch (Exception e) {
+            throw new IllegalArgumentException("cannot use the key in " + security.identityFile(), e);
+        }
+    }
 
-private Channel listen(InetSocketAddress bind) {
+    private Channel listen(InetSocketAddress bind) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(controlLoop)
                 .channel(NioServerSocketChannel.class)
