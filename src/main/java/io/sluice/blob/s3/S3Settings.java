@@ -4,6 +4,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 
@@ -29,6 +30,8 @@ public record S3Settings(
     /** Carries "index/count", so that a store refuses a client that would send keys to the wrong process. */
     public static final String PARTITION_HEADER = "x-sluice-partition";
 
+    public static final Pattern BUCKET_NAME = Pattern.compile("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]");
+
     static final String DEFAULT_REGION = "us-east-1";
     static final String DEFAULT_BUCKET = "sluice";
     static final int DEFAULT_MAX_CONNECTIONS = 256;
@@ -42,7 +45,7 @@ public record S3Settings(
                 throw new IllegalArgumentException("a store URL looks like http://host:port, but got " + endpoint);
             }
         }
-        if (!bucket.matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")) {
+        if (!BUCKET_NAME.matcher(bucket).matches()) {
             throw new IllegalArgumentException(
                     "a bucket name is 3 to 63 lower-case letters, digits, dots and hyphens, but got " + bucket);
         }
