@@ -7,6 +7,7 @@ import io.sluice.launch.StartCommand;
 import io.sluice.launch.UpCommand;
 import io.sluice.security.SecureCommand;
 import io.sluice.security.UserCommand;
+import io.sluice.store.StoreCommand;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             CoordinatorCommand.class,
             SecureCommand.class,
             UserCommand.class,
+            StoreCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -3,22 +3,22 @@ package io.sluice.store;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Failures;
 import io.sluice.common.Json;
+import io.sluice.store.fault.FaultInjector;
+import io.sluice.store.fault.FaultRule;
+import io.sluice.store.protocol.Authenticator;
+import io.sluice.store.protocol.Exchange;
+import io.sluice.store.protocol.Reply;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-import io.sluice.store.fault.FaultInjector;
-import io.sluice.store.fault.FaultRule;
-import io.sluice.store.protocol.Authenticator;
-import io.sluice.store.protocol.Exchange;
-import io.sluice.store.protocol.Reply;
-
 /** The calls under {@code /_admin/}, which no fault touches and no total counts. Each covers the whole group. */
 final class AdminHandler {
     /** The calls that members make to each other, which go no further. */
     static final String MEMBER_DEMAND = "/_admin/member/demand";
+
     private static final String MEMBER_STATS = "/_admin/member/stats";
     private static final String MEMBER_FAULTS = "/_admin/member/faults";
     private static final int MAX_BODY_BYTES = 1 << 20;
@@ -29,7 +29,12 @@ final class AdminHandler {
     private final Peers peers;
     private final @Nullable Authenticator authenticator;
 
-    AdminHandler(FaultInjector faults, Statistics statistics, CapShare share, Peers peers, @Nullable Authenticator authenticator) {
+    AdminHandler(
+            FaultInjector faults,
+            Statistics statistics,
+            CapShare share,
+            Peers peers,
+            @Nullable Authenticator authenticator) {
         this.faults = faults;
         this.statistics = statistics;
         this.share = share;
@@ -51,7 +56,9 @@ final class AdminHandler {
         String call = exchange.method() + " " + exchange.uri();
         if (call.equals("GET /_admin/health")) return json(200, Map.of("status", "ok"));
         if (authenticator != null && !authenticator.isAdmin(exchange)) {
-            return Reply.of(401, Map.of("WWW-Authenticate", "Basic realm=\"store\""),
+            return Reply.of(
+                    401,
+                    Map.of("WWW-Authenticate", "Basic realm=\"store\""),
                     Json.toBytes(Map.of("error", "give the access key and secret key by basic authentication")));
         }
         return switch (call) {

@@ -1,11 +1,10 @@
 package io.sluice.store;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.store.fault.FaultInjector;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-
-import io.sluice.store.fault.FaultInjector;
 
 /** Gives this member the part of the group's cap that matches its part of the group's recent requests. */
 final class CapShare {
@@ -29,7 +28,9 @@ final class CapShare {
 
     /** The members' fractions add up to one. */
     static double fraction(double ownDemand, double totalDemand, int members) {
-        return totalDemand == 0 ? 1.0 / members : EVEN_FRACTION / members + (1 - EVEN_FRACTION) * ownDemand / totalDemand;
+        return totalDemand == 0
+                ? 1.0 / members
+                : EVEN_FRACTION / members + (1 - EVEN_FRACTION) * ownDemand / totalDemand;
     }
 
     /** Recent requests a second, refused ones included. */
@@ -55,7 +56,8 @@ final class CapShare {
         double total = own;
         for (CompletableFuture<JsonNode> theirs : peers.send("GET", AdminHandler.MEMBER_DEMAND, new byte[0])) {
             // A member that cannot be reached may still be serving, so it is taken to be as busy as this one.
-            total += theirs.thenApply(JsonNode::asDouble).exceptionally(_ -> own).join();
+            total +=
+                    theirs.thenApply(JsonNode::asDouble).exceptionally(_ -> own).join();
         }
         faults.setShare(fraction(own, total, peers.count() + 1));
     }

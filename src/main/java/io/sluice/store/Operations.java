@@ -1,16 +1,5 @@
 package io.sluice.store;
 
-import java.io.IOException;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.UUID;
-
 import io.sluice.store.disk.Change;
 import io.sluice.store.disk.DataFiles;
 import io.sluice.store.disk.ObjectStore;
@@ -26,16 +15,27 @@ import io.sluice.store.protocol.Reply;
 import io.sluice.store.protocol.S3Error;
 import io.sluice.store.protocol.S3Request;
 import io.sluice.store.protocol.Xml;
+import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.function.IntPredicate;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.IntPredicate;
 
 /** What each S3 call does, in two steps: take in the whole request, and later, with or without its client, apply it. */
 final class Operations {
     private static final int MAX_PARTS = 10_000;
-    private static final DateTimeFormatter HTTP_DATE =
-            DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US).withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter HTTP_DATE = DateTimeFormatter.ofPattern(
+                    "EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
+            .withZone(ZoneOffset.UTC);
 
     interface Effect {
         Reply apply() throws IOException;
@@ -53,7 +53,8 @@ final class Operations {
         return switch (request.operation()) {
             case GET_OBJECT, HEAD_OBJECT -> () -> get(request);
             case LIST_OBJECTS -> () -> Reply.xml(200, Listings.objects(request, store, fate.listDelay()));
-            case LIST_UPLOADS -> () -> Reply.xml(200, Listings.uploads(request, store.contents().uploads()));
+            case LIST_UPLOADS ->
+                () -> Reply.xml(200, Listings.uploads(request, store.contents().uploads()));
             case TOUCH_BUCKET -> () -> Reply.empty(200, Map.of());
             case PUT_OBJECT -> {
                 Precondition condition = conditionOf(request);
@@ -67,10 +68,13 @@ final class Operations {
             }
             case START_UPLOAD -> {
                 String id = UUID.randomUUID().toString();
-                Xml result = new Xml("InitiateMultipartUploadResult").add("Bucket", request.bucket()).add("UploadId", id);
+                Xml result = new Xml("InitiateMultipartUploadResult")
+                        .add("Bucket", request.bucket())
+                        .add("UploadId", id);
                 yield committing(writes.startUpload(id, storedHeaders(request)), Reply.xml(200, result));
             }
-            case COMPLETE_UPLOAD -> complete(request, writes.completeUpload(uploadId, partsOf(request), conditionOf(request)));
+            case COMPLETE_UPLOAD ->
+                complete(request, writes.completeUpload(uploadId, partsOf(request), conditionOf(request)));
             case ABORT_UPLOAD -> committing(writes.abortUpload(uploadId), Reply.empty(204, Map.of()));
             case DELETE_OBJECT -> committing(writes.delete(conditionOf(request)), Reply.empty(204, Map.of()));
             case DELETE_OBJECTS -> () -> deleteAll(request, _ -> false);
@@ -104,14 +108,19 @@ final class Operations {
         String ifMatch = request.header("If-Match");
         String ifNoneMatch = request.header("If-None-Match");
         if (ifMatch != null && !Precondition.matches(ifMatch, object.etag())) throw S3Error.preconditionFailed();
-        if (ifNoneMatch != null && Precondition.matches(ifNoneMatch, object.etag())) return Reply.empty(304, Map.of("ETag", object.etag()));
+        if (ifNoneMatch != null && Precondition.matches(ifNoneMatch, object.etag()))
+            return Reply.empty(304, Map.of("ETag", object.etag()));
         Map<String, String> headers = new HashMap<>(object.headers());
         headers.put("ETag", object.etag());
         headers.put("Last-Modified", HTTP_DATE.format(Instant.ofEpochMilli(object.modifiedMs())));
         Optional<ByteRange> asked = ByteRange.parse(request.header("Range"), object.length());
         asked.ifPresent(range -> headers.put("Content-Range", range.toContentRange(object.length())));
         ByteRange range = asked.orElse(new ByteRange(0, object.length()));
-        return new Reply(asked.isPresent() ? 206 : 200, headers, range.length(), store.files().open(object, range));
+        return new Reply(
+                asked.isPresent() ? 206 : 200,
+                headers,
+                range.length(),
+                store.files().open(object, range));
     }
 
     private Effect committing(Write write, Reply success) {
@@ -124,12 +133,19 @@ final class Operations {
     private Effect complete(S3Request request, Write write) {
         return () -> {
             String etag = ((Change.Put) store.commit(write)).object().etag();
-            return Reply.xml(200, new Xml("CompleteMultipartUploadResult").add("Bucket", request.bucket()).add("ETag", etag));
+            return Reply.xml(
+                    200,
+                    new Xml("CompleteMultipartUploadResult")
+                            .add("Bucket", request.bucket())
+                            .add("ETag", etag));
         };
     }
 
     private Reply deleteAll(S3Request request, IntPredicate fails) {
-        boolean quiet = Objects.requireNonNull(request.deletion()).find("Quiet").orElse("").equals("true");
+        boolean quiet = Objects.requireNonNull(request.deletion())
+                .find("Quiet")
+                .orElse("")
+                .equals("true");
         List<String> keys = request.keys();
         List<Write> deletes = new ArrayList<>();
         Xml result = new Xml("DeleteResult");
@@ -152,8 +168,12 @@ final class Operations {
 
     private Precondition conditionOf(S3Request request) {
         String ifNoneMatch = request.header("If-None-Match");
-        if (ifNoneMatch != null && !ifNoneMatch.equals("*")) throw S3Error.notImplemented("If-None-Match other than * on a write");
-        return new Precondition(ifNoneMatch != null, request.header("If-Match"), store.contents().object(request.path()));
+        if (ifNoneMatch != null && !ifNoneMatch.equals("*"))
+            throw S3Error.notImplemented("If-None-Match other than * on a write");
+        return new Precondition(
+                ifNoneMatch != null,
+                request.header("If-Match"),
+                store.contents().object(request.path()));
     }
 
     private static Reply receipt(DataFiles.Staged body) {
@@ -172,7 +192,9 @@ final class Operations {
     private static List<Writes.PartName> partsOf(S3Request request) throws IOException {
         List<Xml> parts = new Payload(request.exchange()).readXml().all("Part");
         if (parts.isEmpty()) throw Xml.malformed("an upload needs at least one part");
-        return parts.stream().map(part -> new Writes.PartName(partNumber(part.require("PartNumber")), part.require("ETag"))).toList();
+        return parts.stream()
+                .map(part -> new Writes.PartName(partNumber(part.require("PartNumber")), part.require("ETag")))
+                .toList();
     }
 
     private static int partNumber(String text) {

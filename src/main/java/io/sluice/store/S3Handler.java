@@ -1,15 +1,5 @@
 package io.sluice.store;
 
-import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 import io.sluice.blob.s3.S3Settings;
 import io.sluice.store.fault.Fate;
 import io.sluice.store.fault.Fate.Mishap;
@@ -20,7 +10,16 @@ import io.sluice.store.protocol.Pacer;
 import io.sluice.store.protocol.Reply;
 import io.sluice.store.protocol.S3Error;
 import io.sluice.store.protocol.S3Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes one S3 request through its fate. */
 final class S3Handler {
@@ -34,7 +33,12 @@ final class S3Handler {
     private final String partition;
     private final Semaphore underWay = new Semaphore(MAX_REQUESTS_UNDER_WAY);
 
-    S3Handler(Operations operations, FaultInjector faults, Statistics statistics, @Nullable Authenticator authenticator, String partition) {
+    S3Handler(
+            Operations operations,
+            FaultInjector faults,
+            Statistics statistics,
+            @Nullable Authenticator authenticator,
+            String partition) {
         this.operations = operations;
         this.faults = faults;
         this.statistics = statistics;
@@ -63,7 +67,8 @@ final class S3Handler {
             return;
         }
         try {
-            Fate fate = faults.decide(request.client(), method, request.operation().isWrite(), keys);
+            Fate fate =
+                    faults.decide(request.client(), method, request.operation().isWrite(), keys);
             switch (fate.mishap()) {
                 case REFUSED -> exchange.hangUp();
                 case BLACKHOLED -> {
@@ -83,7 +88,9 @@ final class S3Handler {
         try (Reply reply = execute(request, fate)) {
             switch (fate.mishap()) {
                 case LOST_REPLY, LATE_WRITE -> exchange.hangUp();
-                case CUT_BODY -> exchange.send(reply, (long) (reply.length() * fate.keptFraction()), new Pacer(fate.bytesPerSecond()));
+                case CUT_BODY ->
+                    exchange.send(
+                            reply, (long) (reply.length() * fate.keptFraction()), new Pacer(fate.bytesPerSecond()));
                 default -> exchange.send(reply, reply.length(), new Pacer(fate.bytesPerSecond()));
             }
         }
@@ -110,7 +117,9 @@ final class S3Handler {
 
     private Operations.Effect prepare(S3Request request, Fate fate) throws Exchange.ClientGoneException {
         try {
-            return fate.mishap() == Mishap.ERROR ? operations.prepareFailure(request) : operations.prepare(request, fate);
+            return fate.mishap() == Mishap.ERROR
+                    ? operations.prepareFailure(request)
+                    : operations.prepare(request, fate);
         } catch (Exchange.ClientGoneException e) {
             throw e;
         } catch (IOException | S3Error e) {
@@ -135,7 +144,11 @@ final class S3Handler {
     private void requireRightPartition(Exchange exchange) {
         String expected = Objects.requireNonNullElse(exchange.header(S3Settings.PARTITION_HEADER), "0/1");
         if (!expected.equals(partition)) {
-            throw new S3Error(400, "WrongPartition", "This is member " + partition + " of its group. --store-url must list every member, in the order of --group.");
+            throw new S3Error(
+                    400,
+                    "WrongPartition",
+                    "This is member " + partition
+                            + " of its group. --store-url must list every member, in the order of --group.");
         }
     }
 

@@ -4,15 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
+import io.sluice.store.disk.Contents;
+import io.sluice.store.protocol.S3Request;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
-
-import io.sluice.store.disk.Contents;
-import io.sluice.store.protocol.S3Request;
 
 /** Running totals since the process started, by client and by kind of request. Thread-safe. */
 final class Statistics {
@@ -20,7 +19,8 @@ final class Statistics {
     private static final Subject OVERFLOW = new Subject("other", "other");
     private static final Subject INVALID = new Subject("invalid", "invalid");
     /** Sluice's own kinds of object, then OpenSearch's. */
-    private static final List<String> KEY_CLASSES = List.of("log", "packs", "head", "owner", "segments", "catalog", "translog", "cluster-state");
+    private static final List<String> KEY_CLASSES =
+            List.of("log", "packs", "head", "owner", "segments", "catalog", "translog", "cluster-state");
 
     record Tally(LongAdder requests, LongAdder throttled, LongAdder bytesIn, LongAdder bytesOut) {}
 
@@ -53,7 +53,8 @@ final class Statistics {
     }
 
     Held hold(S3Request request) {
-        Held entry = new Held(request.client(), request.operation().method(), request.keys().getFirst());
+        Held entry = new Held(
+                request.client(), request.operation().method(), request.keys().getFirst());
         held.add(entry);
         return entry;
     }
@@ -63,13 +64,22 @@ final class Statistics {
     }
 
     ObjectNode toJson() {
-        ObjectNode all = Json.object().put("requests", 0).put("throttled", 0).put("bytesIn", 0).put("bytesOut", 0)
-                .put("objects", contents.objectCount()).put("storedBytes", contents.storedBytes()).put("uploads", contents.uploads().size());
+        ObjectNode all = Json.object()
+                .put("requests", 0)
+                .put("throttled", 0)
+                .put("bytesIn", 0)
+                .put("bytesOut", 0)
+                .put("objects", contents.objectCount())
+                .put("storedBytes", contents.storedBytes())
+                .put("uploads", contents.uploads().size());
         ObjectNode kinds = all.putObject("kinds");
         ObjectNode clients = all.putObject("clients");
         tallies.forEach((subject, tally) -> {
-            ObjectNode counts = Json.object().put("requests", tally.requests.sum()).put("throttled", tally.throttled.sum())
-                    .put("bytesIn", tally.bytesIn.sum()).put("bytesOut", tally.bytesOut.sum());
+            ObjectNode counts = Json.object()
+                    .put("requests", tally.requests.sum())
+                    .put("throttled", tally.throttled.sum())
+                    .put("bytesIn", tally.bytesIn.sum())
+                    .put("bytesOut", tally.bytesOut.sum());
             ObjectNode client = clients.withObjectProperty(subject.client);
             addTo(all, counts);
             addTo(kinds.withObjectProperty(subject.kind), counts);
@@ -83,14 +93,16 @@ final class Statistics {
     static void addTo(ObjectNode sum, JsonNode more) {
         more.forEachEntry((name, value) -> {
             if (value.isObject()) addTo(sum.withObjectProperty(name), value);
-            else if (value instanceof ArrayNode list) sum.withArrayProperty(name).addAll(list);
+            else if (value instanceof ArrayNode list)
+                sum.withArrayProperty(name).addAll(list);
             else sum.put(name, sum.path(name).asLong() + value.asLong());
         });
     }
 
     private Tally count(Subject subject) {
         Subject bounded = tallies.size() < MAX_SUBJECTS || tallies.containsKey(subject) ? subject : OVERFLOW;
-        Tally tally = tallies.computeIfAbsent(bounded, _ -> new Tally(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder()));
+        Tally tally = tallies.computeIfAbsent(
+                bounded, _ -> new Tally(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder()));
         tally.requests.increment();
         requests.increment();
         return tally;

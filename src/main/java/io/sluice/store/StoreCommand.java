@@ -1,6 +1,10 @@
 package io.sluice.store;
 
+import io.sluice.blob.s3.StoreCredentials;
+import io.sluice.store.fault.Latency;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,11 +13,6 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.sluice.blob.s3.StoreCredentials;
-import io.sluice.store.fault.Latency;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,29 +23,46 @@ public final class StoreCommand implements Callable<Integer> {
     @Option(names = "--dir", required = true, description = "Where the objects are kept.")
     private Path directory;
 
-    @Option(names = "--bind", defaultValue = "127.0.0.1", description = "Beyond loopback, it needs TLS and credentials.")
+    @Option(
+            names = "--bind",
+            defaultValue = "127.0.0.1",
+            description = "Beyond loopback, it needs TLS and credentials.")
     private InetAddress bind;
 
     @Option(names = "--port", defaultValue = "9000", description = "The port to listen on.")
     private int port;
 
-    @Option(names = "--rps", defaultValue = "3000", description = "Requests a second before 503 SlowDown, for the whole group; 0 for no cap.")
+    @Option(
+            names = "--rps",
+            defaultValue = "3000",
+            description = "Requests a second before 503 SlowDown, for the whole group; 0 for no cap.")
     private double requestsPerSecond;
 
-    @Option(names = "--latency", defaultValue = "standard", description = "standard (like S3, and 90 MB/s a request) or none.")
+    @Option(
+            names = "--latency",
+            defaultValue = "standard",
+            description = "standard (like S3, and 90 MB/s a request) or none.")
     private Latency latency;
 
     @Option(names = "--seed", defaultValue = "0", description = "Seeds latencies and faults.")
     private long seed;
 
-    @Option(names = "--journal", paramLabel = "FILE", description = "Record every write and failed condition, as JSON lines.")
+    @Option(
+            names = "--journal",
+            paramLabel = "FILE",
+            description = "Record every write and failed condition, as JSON lines.")
     private @Nullable Path journal;
 
-    @Option(names = "--journal-bodies", description = "Keep every body that the journal names, even after it is deleted.")
+    @Option(
+            names = "--journal-bodies",
+            description = "Keep every body that the journal names, even after it is deleted.")
     private boolean journalBodies;
 
-    @Option(names = "--credentials", paramLabel = "FILE",
-            description = "Sets " + StoreCredentials.ACCESS_KEY + " and " + StoreCredentials.SECRET_KEY + ", one a line. Default: those environment variables.")
+    @Option(
+            names = "--credentials",
+            paramLabel = "FILE",
+            description = "Sets " + StoreCredentials.ACCESS_KEY + " and " + StoreCredentials.SECRET_KEY
+                    + ", one a line. Default: those environment variables.")
     private @Nullable Path credentials;
 
     @Option(names = "--tls-cert", paramLabel = "PEM", description = "The certificate chain to serve https with.")
@@ -55,13 +71,20 @@ public final class StoreCommand implements Callable<Integer> {
     @Option(names = "--tls-key", paramLabel = "PEM", description = "Its private key.")
     private @Nullable Path tlsKey;
 
-    @Option(names = "--group", split = ",", paramLabel = "URL", description = "Run as one of these processes, which split the keys and share the cap.")
+    @Option(
+            names = "--group",
+            split = ",",
+            paramLabel = "URL",
+            description = "Run as one of these processes, which split the keys and share the cap.")
     private List<URI> group = new ArrayList<>();
 
     @Option(names = "--member", defaultValue = "0", description = "This process's place in --group, from 0.")
     private int member;
 
-    @Option(names = "--tls-ca", paramLabel = "PEM", description = "Certificates to trust when calling the other members.")
+    @Option(
+            names = "--tls-ca",
+            paramLabel = "PEM",
+            description = "Certificates to trust when calling the other members.")
     private @Nullable Path trustedCa;
 
     @Override
@@ -75,9 +98,15 @@ public final class StoreCommand implements Callable<Integer> {
     }
 
     private StoreSettings settings() {
-        if ((tlsCertificate == null) != (tlsKey == null)) throw new IllegalArgumentException("--tls-cert and --tls-key go together");
+        if ((tlsCertificate == null) != (tlsKey == null))
+            throw new IllegalArgumentException("--tls-cert and --tls-key go together");
         if (journalBodies && journal == null) throw new IllegalArgumentException("--journal-bodies needs --journal");
-        return new StoreSettings(directory, new InetSocketAddress(bind, port), requestsPerSecond, latency, seed + member,
+        return new StoreSettings(
+                directory,
+                new InetSocketAddress(bind, port),
+                requestsPerSecond,
+                latency,
+                seed + member,
                 journal == null ? null : new StoreSettings.JournalSettings(journal, journalBodies),
                 StoreCredentials.load(credentials, System.getenv()).orElse(null),
                 tlsCertificate == null || tlsKey == null ? null : new StoreSettings.Tls(tlsCertificate, tlsKey),

@@ -1,17 +1,7 @@
 package io.sluice.store;
 
-import io.sluice.common.Failures;
-import java.io.Closeable;
-import java.io.IOException;
-import java.net.URI;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 import io.sluice.blob.s3.StoreCredentials;
+import io.sluice.common.Failures;
 import io.sluice.store.disk.ObjectStore;
 import io.sluice.store.fault.FaultInjector;
 import io.sluice.store.protocol.Authenticator;
@@ -24,7 +14,17 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.SocketAddress;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running store: listens, and gives each request a virtual thread. */
 public final class StoreServer implements Closeable {
@@ -47,9 +47,14 @@ public final class StoreServer implements Closeable {
         StoreCredentials credentials = settings.credentials();
         String partition = settings.group().partition();
         peers = new Peers(settings.group(), credentials);
-        objects = new ObjectStore(settings.directory(), partition, journal == null ? null : journal.file(), journal != null && journal.keepBodies());
+        objects = new ObjectStore(
+                settings.directory(),
+                partition,
+                journal == null ? null : journal.file(),
+                journal != null && journal.keepBodies());
         Authenticator authenticator = credentials == null ? null : new Authenticator(credentials);
-        FaultInjector faults = new FaultInjector(settings.latency(), settings.requestsPerSecond(), settings.seed(), System::nanoTime);
+        FaultInjector faults =
+                new FaultInjector(settings.latency(), settings.requestsPerSecond(), settings.seed(), System::nanoTime);
         Statistics statistics = new Statistics(objects.contents());
         CapShare share = new CapShare(peers, statistics::requests, faults);
         s3 = new S3Handler(new Operations(objects), faults, statistics, authenticator, partition);
@@ -68,13 +73,23 @@ public final class StoreServer implements Closeable {
             return server;
         } catch (CompletionException e) {
             server.close();
-            throw new IOException("cannot listen on " + settings.address() + ": " + Failures.unwrap(e).getMessage(), e);
+            throw new IOException(
+                    "cannot listen on " + settings.address() + ": "
+                            + Failures.unwrap(e).getMessage(),
+                    e);
         }
     }
 
     public URI url() {
         try {
-            return new URI(settings.tls() == null ? "http" : "https", null, settings.address().getAddress().getHostAddress(), port, null, null, null);
+            return new URI(
+                    settings.tls() == null ? "http" : "https",
+                    null,
+                    settings.address().getAddress().getHostAddress(),
+                    port,
+                    null,
+                    null,
+                    null);
         } catch (URISyntaxException e) {
             throw new IllegalStateException(e);
         }
@@ -91,10 +106,10 @@ public final class StoreServer implements Closeable {
 
     private void listen() {
         int wanted = settings.address().getPort();
+        String host = settings.address().getAddress().getHostAddress();
+        SocketAddress address =
+                wanted == 0 ? SocketAddress.sharedRandomPort(1, host) : SocketAddress.inetSocketAddress(wanted, host);
         HttpServerOptions options = new HttpServerOptions()
-                .setHost(settings.address().getAddress().getHostAddress())
-                // Vert.x reads a negative port as one free port, shared by every event loop.
-                .setPort(wanted == 0 ? -1 : wanted)
                 .setAcceptBacklog(4096)
                 .setHttp2ClearTextEnabled(false)
                 .setHandle100ContinueAutomatically(true)
@@ -103,15 +118,23 @@ public final class StoreServer implements Closeable {
                 .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
         StoreSettings.Tls tls = settings.tls();
         if (tls != null) {
-            options.setSsl(true).setUseAlpn(false).setKeyCertOptions(new PemKeyCertOptions().setCertPath(tls.certificate().toString()).setKeyPath(tls.key().toString()));
+            options.setSsl(true)
+                    .setUseAlpn(false)
+                    .setKeyCertOptions(new PemKeyCertOptions()
+                            .setCertPath(tls.certificate().toString())
+                            .setKeyPath(tls.key().toString()));
         }
         Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
                 .exceptionHandler(failure -> LOG.debug("a connection failed", failure))
-                .connectionHandler(connection -> connection.exceptionHandler(failure -> LOG.debug("a connection failed", failure)))
+                .connectionHandler(
+                        connection -> connection.exceptionHandler(failure -> LOG.debug("a connection failed", failure)))
                 .requestHandler(this::dispatch)
-                .listen()
+                .listen(address)
                 .onSuccess(listening -> port = listening.actualPort());
-        vertx.deployVerticle(listener, new DeploymentOptions().setInstances(EVENT_LOOPS)).toCompletionStage().toCompletableFuture().join();
+        vertx.deployVerticle(listener, new DeploymentOptions().setInstances(EVENT_LOOPS))
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
     }
 
     private void dispatch(HttpServerRequest request) {

@@ -1,14 +1,13 @@
 package io.sluice.store;
 
-import java.net.URI;
-import java.nio.file.Path;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import io.sluice.blob.s3.StoreCredentials;
 import io.sluice.store.fault.Latency;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a store process runs.
@@ -16,20 +15,30 @@ import java.net.InetSocketAddress;
  * @param address port 0 picks a free one
  * @param requestsPerSecond the cap of the whole group; 0 for none
  */
-public record StoreSettings(Path directory, InetSocketAddress address, double requestsPerSecond, Latency latency, long seed,
-        @Nullable JournalSettings journal, @Nullable StoreCredentials credentials, @Nullable Tls tls, Group group) {
+public record StoreSettings(
+        Path directory,
+        InetSocketAddress address,
+        double requestsPerSecond,
+        Latency latency,
+        long seed,
+        @Nullable JournalSettings journal,
+        @Nullable StoreCredentials credentials,
+        @Nullable Tls tls,
+        Group group) {
     public record JournalSettings(Path file, boolean keepBodies) {}
 
     /** PEM files. */
     public record Tls(Path certificate, Path key) {}
 
     /** Every member's URL in order, this process's place among them, and the PEM certificates that vouch for them. */
-    public record Group(List<URI> members, int index, @Nullable Path trustedCa) {
+    public record Group(
+            List<URI> members, int index, @Nullable Path trustedCa) {
         public static final Group ALONE = new Group(List.of(), 0, null);
 
         public Group {
             if (index < 0 || index >= Math.max(1, members.size())) {
-                throw new IllegalArgumentException("--member counts from 0 and must name one of the " + members.size() + " URLs of --group");
+                throw new IllegalArgumentException(
+                        "--member counts from 0 and must name one of the " + members.size() + " URLs of --group");
             }
         }
 
@@ -41,13 +50,23 @@ public record StoreSettings(Path directory, InetSocketAddress address, double re
     public StoreSettings {
         if (!(requestsPerSecond >= 0)) throw new IllegalArgumentException("--rps must not be negative");
         if (!address.getAddress().isLoopbackAddress() && (credentials == null || tls == null)) {
-            throw new IllegalArgumentException("listening on " + address.getHostString() + " needs TLS (--tls-cert and --tls-key) and credentials ("
-                    + StoreCredentials.ACCESS_KEY + " and " + StoreCredentials.SECRET_KEY + ", in the environment or in the file named by --credentials)");
+            throw new IllegalArgumentException("listening on " + address.getHostString()
+                    + " needs TLS (--tls-cert and --tls-key) and credentials (" + StoreCredentials.ACCESS_KEY + " and "
+                    + StoreCredentials.SECRET_KEY + ", in the environment or in the file named by --credentials)");
         }
     }
 
     /** A fast, uncapped store on a free loopback port. */
     public static StoreSettings local(Path directory) {
-        return new StoreSettings(directory, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, Latency.NONE, 0, null, null, null, Group.ALONE);
+        return new StoreSettings(
+                directory,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                0,
+                Latency.NONE,
+                0,
+                null,
+                null,
+                null,
+                Group.ALONE);
     }
 }

@@ -1,22 +1,20 @@
 package io.sluice.store.disk;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
 /** One step in the change log. A path is "bucket/key". */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
-    @Type(value = Change.Identity.class, name = "identity"),
-    @Type(value = Change.Put.class, name = "put"),
-    @Type(value = Change.Delete.class, name = "delete"),
-    @Type(value = Change.StartUpload.class, name = "startUpload"),
-    @Type(value = Change.PutPart.class, name = "putPart"),
-    @Type(value = Change.AbortUpload.class, name = "abortUpload"),
-    @Type(value = Change.JournalEnd.class, name = "journalEnd")
+    @JsonSubTypes.Type(value = Change.Identity.class, name = "identity"),
+    @JsonSubTypes.Type(value = Change.Put.class, name = "put"),
+    @JsonSubTypes.Type(value = Change.Delete.class, name = "delete"),
+    @JsonSubTypes.Type(value = Change.StartUpload.class, name = "startUpload"),
+    @JsonSubTypes.Type(value = Change.PutPart.class, name = "putPart"),
+    @JsonSubTypes.Type(value = Change.AbortUpload.class, name = "abortUpload"),
+    @JsonSubTypes.Type(value = Change.JournalEnd.class, name = "journalEnd")
 })
 public sealed interface Change {
     /** The log's first entry. */

@@ -1,25 +1,24 @@
 package io.sluice.store.disk;
 
-import io.sluice.common.Json;
-import java.io.Closeable;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.zip.CRC32C;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import io.sluice.common.Json;
 import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /** A file of lines, each a checksum and the JSON of one batch of changes. A batch survives a crash whole or not at all. */
 final class ChangeLog implements Closeable {
@@ -43,7 +42,8 @@ final class ChangeLog implements Closeable {
             long firstBad = 0;
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 number++;
-                byte[] json = line.substring(Math.min(line.length(), CHECKSUM_DIGITS)).getBytes(StandardCharsets.ISO_8859_1);
+                byte[] json =
+                        line.substring(Math.min(line.length(), CHECKSUM_DIGITS)).getBytes(StandardCharsets.ISO_8859_1);
                 if (json.length == 0 || !line.startsWith(checksum(json))) {
                     if (firstBad == 0) firstBad = number;
                 } else if (firstBad != 0) {
@@ -93,7 +93,12 @@ final class ChangeLog implements Closeable {
     private static void write(FileChannel channel, List<Change> batch) throws IOException {
         byte[] json = Json.MAPPER.writerFor(BATCH).writeValueAsBytes(batch);
         ByteBuffer line = ByteBuffer.allocate(CHECKSUM_DIGITS + json.length + 1);
-        Disk.write(channel, line.put(checksum(json).getBytes(StandardCharsets.US_ASCII)).put(json).put((byte) '\n').flip());
+        Disk.write(
+                channel,
+                line.put(checksum(json).getBytes(StandardCharsets.US_ASCII))
+                        .put(json)
+                        .put((byte) '\n')
+                        .flip());
     }
 
     private static String checksum(byte[] json) {

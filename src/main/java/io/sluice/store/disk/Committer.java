@@ -1,5 +1,6 @@
 package io.sluice.store.disk;
 
+import io.sluice.store.protocol.S3Error;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -7,15 +8,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.sluice.store.protocol.S3Error;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * The one thread that changes the contents, which is what makes conditional writes atomic. All the writes that wait
@@ -33,12 +32,15 @@ final class Committer implements Closeable {
     private final @Nullable Journal journal;
     /** Bounded by the server's limit on requests under way. */
     private final BlockingQueue<Pending> arrivals = new LinkedBlockingQueue<>();
-    private final Thread thread = Thread.ofPlatform().name("store-committer").daemon().unstarted(this::run);
+
+    private final Thread thread =
+            Thread.ofPlatform().name("store-committer").daemon().unstarted(this::run);
     private ChangeLog log;
     private boolean logSuspect;
     private volatile boolean closed;
 
-    Committer(Path logFile, Contents contents, DataFiles dataFiles, RecentPast recentPast, @Nullable Journal journal) throws IOException {
+    Committer(Path logFile, Contents contents, DataFiles dataFiles, RecentPast recentPast, @Nullable Journal journal)
+            throws IOException {
         this.logFile = logFile;
         this.contents = contents;
         this.dataFiles = dataFiles;
@@ -114,7 +116,8 @@ final class Committer implements Closeable {
             // The batch may be on disk, so its bodies stay until a restart shows whether they are used.
             LOG.error("could not commit {} writes: {}", waiting.size(), e.toString());
             logSuspect = true;
-            waiting.forEach(pending -> pending.outcome.completeExceptionally(S3Error.internal("The store's disk failed.")));
+            waiting.forEach(
+                    pending -> pending.outcome.completeExceptionally(S3Error.internal("The store's disk failed.")));
             return new ArrayList<>();
         }
         answers.forEach(Runnable::run);

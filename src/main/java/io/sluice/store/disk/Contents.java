@@ -1,5 +1,6 @@
 package io.sluice.store.disk;
 
+import io.sluice.store.protocol.S3Error;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,14 +11,12 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.store.protocol.S3Error;
-import java.util.concurrent.ConcurrentNavigableMap;
 
 /** What the change log adds up to. One thread applies changes; any may read. */
 public final class Contents {
@@ -59,7 +58,8 @@ public final class Contents {
 
     OpenUpload upload(String id, String path) {
         OpenUpload upload = uploads.get(id);
-        if (upload == null || !upload.start.path().equals(path)) throw new S3Error(404, "NoSuchUpload", "The specified upload does not exist.");
+        if (upload == null || !upload.start.path().equals(path))
+            throw new S3Error(404, "NoSuchUpload", "The specified upload does not exist.");
         return upload;
     }
 
@@ -85,7 +85,9 @@ public final class Contents {
             case Change.Delete delete -> dropObject(objects.remove(delete.path()), unused);
             case Change.StartUpload start -> uploads.put(start.id(), new OpenUpload(start, new HashMap<>()));
             case Change.PutPart part -> {
-                DataFile replaced = Objects.requireNonNull(uploads.get(part.uploadId())).parts.put(part.number(), part.file());
+                DataFile replaced = Objects.requireNonNull(uploads.get(part.uploadId()))
+                        .parts
+                        .put(part.number(), part.file());
                 if (replaced != null) unused.add(replaced);
             }
             case Change.AbortUpload abort -> dropUpload(abort.id(), unused);

@@ -1,10 +1,17 @@
 package io.sluice.store.disk;
 
+import io.sluice.store.protocol.ByteRange;
+import io.sluice.store.protocol.Pacer;
+import io.sluice.store.protocol.Payload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,14 +21,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.sluice.store.protocol.ByteRange;
-import io.sluice.store.protocol.Pacer;
-import io.sluice.store.protocol.Payload;
-import java.nio.channels.FileChannel;
-import java.nio.channels.ReadableByteChannel;
-import java.nio.file.DirectoryStream;
-import java.nio.file.StandardOpenOption;
 
 /** The directory of bodies. Thread-safe. */
 public final class DataFiles implements Closeable {
@@ -33,7 +32,8 @@ public final class DataFiles implements Closeable {
 
     private final Path directory;
     /** Deleting a large file takes a while, which no commit should wait for. */
-    private final ExecutorService deleter = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-deleter").daemon().factory());
+    private final ExecutorService deleter = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("store-deleter").daemon().factory());
 
     DataFiles(Path directory) throws IOException {
         this.directory = Disk.createDirectories(directory);
@@ -41,7 +41,8 @@ public final class DataFiles implements Closeable {
 
     public Staged stage(Payload payload, Pacer pacer) throws IOException {
         String name = UUID.randomUUID() + SUFFIX;
-        try (FileChannel channel = FileChannel.open(pathOf(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        try (FileChannel channel =
+                FileChannel.open(pathOf(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             Payload.Digest digest = payload.readData(bytes -> Disk.write(channel, bytes), pacer);
             channel.force(false);
             return new Staged(new DataFile(name, digest.length(), digest.etag()), digest.crc32());

@@ -2,10 +2,9 @@ package io.sluice.store.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-
-import java.nio.channels.FileChannel;
 
 /** The steps of a durable write that the JDK has no single call for. */
 final class Disk {

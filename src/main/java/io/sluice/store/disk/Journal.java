@@ -3,17 +3,16 @@ package io.sluice.store.disk;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
+import io.sluice.store.protocol.S3Error;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-
-import io.sluice.store.protocol.S3Error;
-import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record of what the store did, for checkers. Lines are synced before their changes, and the change log says where
@@ -50,17 +49,26 @@ final class Journal implements Closeable {
     }
 
     /** Notes a change to an object, or the attempt at one that its condition stopped. */
-    void add(Write write, Change change, @Nullable StoredObject before, @Nullable S3Error violation) throws IOException {
+    void add(Write write, Change change, @Nullable StoredObject before, @Nullable S3Error violation)
+            throws IOException {
         if (!(change instanceof Change.Put || change instanceof Change.Delete)) return;
         String[] path = write.path().split("/", 2);
         ObjectNode line = Json.object()
                 .put("seq", ++lines)
                 .put("timeMs", System.currentTimeMillis())
                 .put("client", write.client())
-                .put("op", change instanceof Change.Put put ? (put.completedUploadId() == null ? "put" : "complete") : "delete")
+                .put(
+                        "op",
+                        change instanceof Change.Put put
+                                ? (put.completedUploadId() == null ? "put" : "complete")
+                                : "delete")
                 .put("bucket", path[0])
                 .put("key", path[1])
-                .put("condition", write.condition().ifAbsent() ? "absent" : write.condition().ifMatch())
+                .put(
+                        "condition",
+                        write.condition().ifAbsent()
+                                ? "absent"
+                                : write.condition().ifMatch())
                 .put("outcome", outcomeOf(violation));
         StoredObject subject = change instanceof Change.Put put ? put.object() : before;
         line.put("etag", subject == null ? null : subject.etag()).put("length", subject == null ? 0 : subject.length());
@@ -85,7 +93,10 @@ final class Journal implements Closeable {
     private void addBody(ObjectNode line, String key, StoredObject object, boolean applied) throws IOException {
         boolean decidesOwnership = key.endsWith("/head") || key.endsWith("/owner") || key.equals("catalog");
         if (object.files().size() == 1 && (decidesOwnership || object.length() < SMALL_BODY_BYTES)) {
-            line.put("body", Files.readAllBytes(dataFiles.pathOf(object.files().getFirst().name())));
+            line.put(
+                    "body",
+                    Files.readAllBytes(
+                            dataFiles.pathOf(object.files().getFirst().name())));
         }
         if (keptBodies == null || !applied) return;
         ArrayNode files = line.putArray("bodyFiles");

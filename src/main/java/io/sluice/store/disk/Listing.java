@@ -11,7 +11,10 @@ public final class Listing {
     private final NavigableMap<String, StoredObject> present;
     private final NavigableMap<String, Optional<StoredObject>> past;
 
-    Listing(String prefix, NavigableMap<String, StoredObject> present, NavigableMap<String, Optional<StoredObject>> past) {
+    Listing(
+            String prefix,
+            NavigableMap<String, StoredObject> present,
+            NavigableMap<String, Optional<StoredObject>> past) {
         this.prefix = prefix;
         this.present = present;
         this.past = past;

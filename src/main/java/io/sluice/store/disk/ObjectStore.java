@@ -1,22 +1,21 @@
 package io.sluice.store.disk;
 
 import io.sluice.common.Failures;
+import io.sluice.store.fault.FaultRule;
+import io.sluice.store.protocol.S3Error;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.store.fault.FaultRule;
-import io.sluice.store.protocol.S3Error;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.StandardOpenOption;
 
 /** A store directory, recovered and locked. Thread-safe. */
 public final class ObjectStore implements Closeable {
@@ -34,15 +33,22 @@ public final class ObjectStore implements Closeable {
      * @param partition "index/count": which keys it holds, which can never change
      * @param journalBodies whether to keep every body for the journal's readers, even after it is deleted
      */
-    public ObjectStore(Path directory, String partition, @Nullable Path journal, boolean journalBodies) throws IOException {
-        lock = FileChannel.open(Disk.createDirectories(directory).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    public ObjectStore(Path directory, String partition, @Nullable Path journal, boolean journalBodies)
+            throws IOException {
+        lock = FileChannel.open(
+                Disk.createDirectories(directory).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (!tryLock()) throw new IOException("another store is using " + directory);
             files = new DataFiles(directory.resolve("data"));
             Path logFile = directory.resolve("changes");
             recover(logFile, new Change.Identity(FORMAT_VERSION, partition));
             Path keptBodies = journalBodies ? directory.resolve("journal-bodies") : null;
-            committer = new Committer(logFile, contents, files, recentPast, journal == null ? null : new Journal(journal, files, keptBodies));
+            committer = new Committer(
+                    logFile,
+                    contents,
+                    files,
+                    recentPast,
+                    journal == null ? null : new Journal(journal, files, keptBodies));
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -68,7 +74,8 @@ public final class ObjectStore implements Closeable {
 
     /** The writes share their syncs, but are not atomic together. */
     public List<Change> commitAll(List<Write> writes) {
-        List<CompletableFuture<Change>> outcomes = writes.stream().map(committer::submit).toList();
+        List<CompletableFuture<Change>> outcomes =
+                writes.stream().map(committer::submit).toList();
         try {
             return outcomes.stream().map(CompletableFuture::join).toList();
         } catch (CompletionException e) {
@@ -78,7 +85,8 @@ public final class ObjectStore implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (lock; files) {
+        try (lock;
+                files) {
             committer.close();
         }
     }
@@ -96,12 +104,16 @@ public final class ObjectStore implements Closeable {
         if (Files.exists(logFile)) ChangeLog.replay(logFile, contents::apply);
         Change.Identity found = contents.identity();
         if (found == null) {
-            if (!names.isEmpty()) throw new IOException(logFile + " is missing or empty, though the store holds data; restore it from a backup");
+            if (!names.isEmpty())
+                throw new IOException(
+                        logFile + " is missing or empty, though the store holds data; restore it from a backup");
             contents.apply(expected);
         } else if (found.formatVersion() != expected.formatVersion()) {
-            throw new IOException(logFile + " has format version " + found.formatVersion() + ", and this store reads only " + FORMAT_VERSION);
+            throw new IOException(logFile + " has format version " + found.formatVersion()
+                    + ", and this store reads only " + FORMAT_VERSION);
         } else if (!found.partition().equals(expected.partition())) {
-            throw new IOException(logFile + " holds the keys of member " + found.partition() + ", not " + expected.partition() + "; a group cannot be resized or reordered");
+            throw new IOException(logFile + " holds the keys of member " + found.partition() + ", not "
+                    + expected.partition() + "; a group cannot be resized or reordered");
         }
         Set<String> used = contents.fileNames();
         // A kill can leave the log's last line readable but unsynced. What it dropped may go only once it is durable.

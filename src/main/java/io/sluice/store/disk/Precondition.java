@@ -1,15 +1,17 @@
 package io.sluice.store.disk;
 
-import org.jspecify.annotations.Nullable;
-
 import io.sluice.store.protocol.S3Error;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write's {@code If-None-Match: *} or {@code If-Match}.
  *
  * @param seenOnArrival what the key held when the request arrived
  */
-public record Precondition(boolean ifAbsent, @Nullable String ifMatch, @Nullable StoredObject seenOnArrival) {
+public record Precondition(
+        boolean ifAbsent,
+        @Nullable String ifMatch,
+        @Nullable StoredObject seenOnArrival) {
     public static final Precondition NONE = new Precondition(false, null, null);
 
     /** A loser this close behind the winner is told of a conflict, which on S3 says nothing about who won. */
@@ -20,12 +22,16 @@ public record Precondition(boolean ifAbsent, @Nullable String ifMatch, @Nullable
         return given.equals("*") || given.equals(etag) || etag.equals('"' + given + '"');
     }
 
-    @Nullable S3Error violationBy(@Nullable StoredObject current, long nowMs) {
+    @Nullable
+    S3Error violationBy(@Nullable StoredObject current, long nowMs) {
         if (current == null) return ifMatch == null ? null : S3Error.noSuchKey();
         if (!ifAbsent && (ifMatch == null || matches(ifMatch, current.etag()))) return null;
         boolean raced = !current.equals(seenOnArrival) && nowMs - current.modifiedMs() < RACE_WINDOW_MS;
         return raced
-                ? new S3Error(409, "ConditionalRequestConflict", "A conflicting operation is in progress against this resource.")
+                ? new S3Error(
+                        409,
+                        "ConditionalRequestConflict",
+                        "A conflicting operation is in progress against this resource.")
                 : S3Error.preconditionFailed();
     }
 }

@@ -5,9 +5,8 @@ import java.util.Deque;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
 
 /** What each path held before its recent changes, for listings that are out of date on purpose. */
 final class RecentPast {

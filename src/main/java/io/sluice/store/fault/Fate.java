@@ -11,8 +11,15 @@ import java.util.function.LongSupplier;
  * @param keptFraction for {@link Mishap#CUT_BODY}, how much of the body is sent
  * @param rulesReplaced completes when the rules that decided this are replaced
  */
-public record Fate(Mishap mishap, boolean held, Duration latency, Duration lateBy, double keptFraction,
-        Duration listDelay, LongSupplier bytesPerSecond, CompletableFuture<?> rulesReplaced) {
+public record Fate(
+        Mishap mishap,
+        boolean held,
+        Duration latency,
+        Duration lateBy,
+        double keptFraction,
+        Duration listDelay,
+        LongSupplier bytesPerSecond,
+        CompletableFuture<?> rulesReplaced) {
     public enum Mishap {
         NONE,
         REFUSED,

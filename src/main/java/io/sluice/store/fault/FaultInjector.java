@@ -1,5 +1,6 @@
 package io.sluice.store.fault;
 
+import io.sluice.store.fault.Fate.Mishap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,11 +9,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
-
-import io.sluice.store.fault.Fate.Mishap;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
 
 /** Decides the fate of each request. The same seed, rules and sequence of requests give the same fates. Thread-safe. */
 public final class FaultInjector {
@@ -39,7 +38,9 @@ public final class FaultInjector {
     }
 
     public synchronized void replace(List<FaultRule> replacement) {
-        rules = replacement.stream().map(rule -> new Active(rule, new TokenBucket())).toList();
+        rules = replacement.stream()
+                .map(rule -> new Active(rule, new TokenBucket()))
+                .toList();
         rulesReplaced.complete(true);
         rulesReplaced = new CompletableFuture<>();
     }
@@ -50,10 +51,15 @@ public final class FaultInjector {
     }
 
     public synchronized Fate decide(String client, String method, boolean write, List<String> keys) {
-        Supplier<List<Active>> selection = () -> rules.stream().filter(active -> active.rule.selects(client, method, keys)).toList();
+        Supplier<List<Active>> selection = () -> rules.stream()
+                .filter(active -> active.rule.selects(client, method, keys))
+                .toList();
         List<Active> selected = selection.get();
-        long lateWriteMs = selected.stream().map(active -> active.rule.lateWriteMs()).filter(Objects::nonNull)
-                .max(Long::compare).orElse(DEFAULT_LATE_WRITE_MS);
+        long lateWriteMs = selected.stream()
+                .map(active -> active.rule.lateWriteMs())
+                .filter(Objects::nonNull)
+                .max(Long::compare)
+                .orElse(DEFAULT_LATE_WRITE_MS);
         return new Fate(
                 mishap(selected, write),
                 write && selected.stream().anyMatch(active -> active.rule.hold()),
@@ -106,8 +112,11 @@ public final class FaultInjector {
     }
 
     private long bytesPerSecond(List<Active> selected) {
-        return selected.stream().map(active -> active.rule.bytesPerSecond()).filter(Objects::nonNull)
-                .min(Long::compare).orElse(latency.bytesPerSecond());
+        return selected.stream()
+                .map(active -> active.rule.bytesPerSecond())
+                .filter(Objects::nonNull)
+                .min(Long::compare)
+                .orElse(latency.bytesPerSecond());
     }
 
     private static long largest(List<Active> selected, ToLongFunction<FaultRule> value) {

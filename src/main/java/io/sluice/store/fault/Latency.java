@@ -23,7 +23,8 @@ public enum Latency {
     }
 
     Duration draw(boolean write, RandomGenerator random) {
-        return Duration.ofNanos((long) ((write ? medianWriteMs : medianReadMs) * 1e6 * Math.exp(SIGMA * random.nextGaussian())));
+        return Duration.ofNanos(
+                (long) ((write ? medianWriteMs : medianReadMs) * 1e6 * Math.exp(SIGMA * random.nextGaussian())));
     }
 
     long bytesPerSecond() {

@@ -1,19 +1,18 @@
 package io.sluice.store.protocol;
 
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Locale;
-
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.sluice.blob.s3.StoreCredentials;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.http.SdkHttpMethod;
@@ -47,7 +46,8 @@ public final class Authenticator {
     public void verify(Exchange exchange) {
         Matcher authorization = AUTHORIZATION.matcher(String.valueOf(exchange.header("Authorization")));
         if (!authorization.matches()) throw denied("The request has no Signature Version 4.");
-        if (!same(authorization.group(1), credentials.accessKey())) throw new S3Error(403, "InvalidAccessKeyId", "The access key is not known.");
+        if (!same(authorization.group(1), credentials.accessKey()))
+            throw new S3Error(403, "InvalidAccessKeyId", "The access key is not known.");
         Instant signedAt = signingTime(exchange);
         V4Properties properties = V4Properties.builder()
                 .credentials(AwsCredentialsIdentity.create(credentials.accessKey(), credentials.secretKey()))
@@ -56,7 +56,8 @@ public final class Authenticator {
                 .doubleUrlEncode(false)
                 .normalizePath(false)
                 .build();
-        SdkHttpRequest.Builder signed = signedPartOf(exchange, List.of(authorization.group(3).split(";", -1)));
+        SdkHttpRequest.Builder signed =
+                signedPartOf(exchange, List.of(authorization.group(3).split(";", -1)));
         if (!same(V4RequestSigner.header(properties).sign(signed).getSignature(), authorization.group(4))) {
             throw new S3Error(403, "SignatureDoesNotMatch", "The signature does not match. Check the secret key.");
         }
@@ -68,9 +69,11 @@ public final class Authenticator {
         }
         for (String name : exchange.headers().names()) {
             String lower = name.toLowerCase(Locale.ROOT);
-            if (lower.startsWith("x-amz-") && !signedHeaders.contains(lower)) throw denied("The header " + lower + " is not signed.");
+            if (lower.startsWith("x-amz-") && !signedHeaders.contains(lower))
+                throw denied("The header " + lower + " is not signed.");
         }
-        if (Arrays.stream(SdkHttpMethod.values()).noneMatch(known -> known.name().equals(exchange.method()))) throw denied("The method is not known.");
+        if (Arrays.stream(SdkHttpMethod.values())
+                .noneMatch(known -> known.name().equals(exchange.method()))) throw denied("The method is not known.");
         QueryStringDecoder uri = S3Request.decode(exchange.uri());
         SdkHttpRequest.Builder request = SdkHttpRequest.builder()
                 .protocol("https")
@@ -89,7 +92,8 @@ public final class Authenticator {
         try {
             Instant signedAt = TIMESTAMP.parse(String.valueOf(exchange.header("x-amz-date")), Instant::from);
             if (Duration.between(signedAt, Instant.now()).abs().compareTo(MAX_SKEW) <= 0) return signedAt;
-            throw new S3Error(403, "RequestTimeTooSkewed", "The client's clock is more than 15 minutes from the store's.");
+            throw new S3Error(
+                    403, "RequestTimeTooSkewed", "The client's clock is more than 15 minutes from the store's.");
         } catch (DateTimeParseException e) {
             throw denied("The request has no valid x-amz-date.");
         }

@@ -40,7 +40,8 @@ final class AwsChunkedStream extends InputStream {
 
     private void startChunk() throws IOException {
         String size = line().split(";", 2)[0];
-        if (size.isEmpty() || size.length() > 12 || !size.chars().allMatch(HexFormat::isHexDigit)) throw malformed("a chunk has no size");
+        if (size.isEmpty() || size.length() > 12 || !size.chars().allMatch(HexFormat::isHexDigit))
+            throw malformed("a chunk has no size");
         leftInChunk = Long.parseLong(size, 16);
         if (leftInChunk > 0) return;
         ended = true;

@@ -1,10 +1,9 @@
 package io.sluice.store.protocol;
 
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The part of an object that a GET asks for. */
 public record ByteRange(long offset, long length) {

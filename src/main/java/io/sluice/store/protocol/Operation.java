@@ -9,7 +9,16 @@ public enum Operation {
     PUT_OBJECT("PUT"),
     DELETE_OBJECT("DELETE"),
     DELETE_OBJECTS("DELETE", "delete"),
-    LIST_OBJECTS("LIST", "list-type", "prefix", "delimiter", "max-keys", "start-after", "continuation-token", "encoding-type", "fetch-owner"),
+    LIST_OBJECTS(
+            "LIST",
+            "list-type",
+            "prefix",
+            "delimiter",
+            "max-keys",
+            "start-after",
+            "continuation-token",
+            "encoding-type",
+            "fetch-owner"),
     START_UPLOAD("POST", "uploads"),
     UPLOAD_PART("PUT", "uploadId", "partNumber"),
     COMPLETE_UPLOAD("POST", "uploadId"),
@@ -43,7 +52,8 @@ public enum Operation {
         };
         for (String name : parameters) {
             // The SDKs add x-id to name the operation.
-            if (!operation.parameters.contains(name) && !name.equals("x-id")) throw S3Error.notImplemented("the parameter " + name);
+            if (!operation.parameters.contains(name) && !name.equals("x-id"))
+                throw S3Error.notImplemented("the parameter " + name);
         }
         return operation;
     }

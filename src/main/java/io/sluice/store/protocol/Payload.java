@@ -3,17 +3,16 @@ package io.sluice.store.protocol;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
-
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
+import org.jspecify.annotations.Nullable;
 
 /** A request's body: unframed, paced, and checked against the length and checksums that the client declared. */
 public final class Payload {
@@ -47,7 +46,8 @@ public final class Payload {
     }
 
     public Xml readXml() throws IOException {
-        if (length > MAX_XML_BYTES) throw new S3Error(400, "MaxMessageLengthExceeded", "An XML body may be 4 MiB at most.");
+        if (length > MAX_XML_BYTES)
+            throw new S3Error(400, "MaxMessageLengthExceeded", "An XML body may be 4 MiB at most.");
         ByteBuffer document = ByteBuffer.allocate((int) length);
         copy(document::put, Pacer.unlimited());
         return Xml.parse(document.array());
@@ -57,11 +57,13 @@ public final class Payload {
     public Digest readData(Receiver receiver, Pacer pacer) throws IOException {
         Checksum crc32 = new CRC32();
         Checksum crc32c = new CRC32C();
-        String md5 = copy(bytes -> {
-            crc32.update(bytes.duplicate());
-            crc32c.update(bytes.duplicate());
-            receiver.accept(bytes);
-        }, pacer);
+        String md5 = copy(
+                bytes -> {
+                    crc32.update(bytes.duplicate());
+                    crc32c.update(bytes.duplicate());
+                    receiver.accept(bytes);
+                },
+                pacer);
         verify(CRC32_HEADER, base64(crc32));
         verify("x-amz-checksum-crc32c", base64(crc32c));
         String etag = md5 != null ? md5 : "%08x%08x%016x".formatted(crc32.getValue(), crc32c.getValue(), length);
@@ -103,7 +105,8 @@ public final class Payload {
 
     private void verify(String header, String actual) {
         String declared = trailers.getOrDefault(header, exchange.header(header));
-        if (declared != null && !declared.equals(actual)) throw new S3Error(400, "BadDigest", "The body does not match its " + header + ".");
+        if (declared != null && !declared.equals(actual))
+            throw new S3Error(400, "BadDigest", "The body does not match its " + header + ".");
     }
 
     private S3Error wrongLength() {
@@ -111,6 +114,8 @@ public final class Payload {
     }
 
     private static String base64(Checksum checksum) {
-        return Base64.getEncoder().encodeToString(ByteBuffer.allocate(4).putInt((int) checksum.getValue()).array());
+        return Base64.getEncoder()
+                .encodeToString(
+                        ByteBuffer.allocate(4).putInt((int) checksum.getValue()).array());
     }
 }

@@ -3,13 +3,13 @@ package io.sluice.store.protocol;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Map;
-
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
+import java.util.Map;
 
 /** A reply that is ready to send. Whoever takes it closes it. */
-public record Reply(int status, Map<String, String> headers, long length, ReadableByteChannel body) implements Closeable {
+public record Reply(int status, Map<String, String> headers, long length, ReadableByteChannel body)
+        implements Closeable {
     public static Reply empty(int status, Map<String, String> headers) {
         return of(status, headers, new byte[0]);
     }

@@ -1,13 +1,12 @@
 package io.sluice.store.protocol;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.sluice.blob.s3.S3Settings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
-import io.netty.handler.codec.http.QueryStringDecoder;
-import io.sluice.blob.s3.S3Settings;
 
 /**
  * A path-style S3 request, parsed.
@@ -15,20 +14,30 @@ import io.sluice.blob.s3.S3Settings;
  * @param key empty for a request to the bucket
  * @param deletion the body of a DeleteObjects, which is read early since its keys decide which faults apply
  */
-public record S3Request(Exchange exchange, String client, Operation operation, String bucket, String key,
-        Map<String, List<String>> parameters, @Nullable Xml deletion) {
+public record S3Request(
+        Exchange exchange,
+        String client,
+        Operation operation,
+        String bucket,
+        String key,
+        Map<String, List<String>> parameters,
+        @Nullable Xml deletion) {
     private static final int MAX_KEY_BYTES = 1024;
     private static final int MAX_DELETED_KEYS = 1000;
 
     public static S3Request read(Exchange exchange) throws IOException {
         QueryStringDecoder uri = decode(exchange.uri());
         String[] path = uri.path().split("/", 3);
-        if (path.length < 2 || path[1].isEmpty()) throw S3Error.notImplemented("requests that name no bucket in their path");
-        if (!S3Settings.BUCKET_NAME.matcher(path[1]).matches()) throw new S3Error(400, "InvalidBucketName", "The bucket's name is not valid.");
+        if (path.length < 2 || path[1].isEmpty())
+            throw S3Error.notImplemented("requests that name no bucket in their path");
+        if (!S3Settings.BUCKET_NAME.matcher(path[1]).matches())
+            throw new S3Error(400, "InvalidBucketName", "The bucket's name is not valid.");
         String key = path.length == 3 ? path[2] : "";
-        if (key.getBytes(StandardCharsets.UTF_8).length > MAX_KEY_BYTES) throw new S3Error(400, "KeyTooLongError", "A key may be 1,024 bytes at most.");
+        if (key.getBytes(StandardCharsets.UTF_8).length > MAX_KEY_BYTES)
+            throw new S3Error(400, "KeyTooLongError", "A key may be 1,024 bytes at most.");
         if (exchange.header("x-amz-copy-source") != null) throw S3Error.notImplemented("copying");
-        Operation operation = Operation.of(exchange.method(), !key.isEmpty(), uri.parameters().keySet());
+        Operation operation =
+                Operation.of(exchange.method(), !key.isEmpty(), uri.parameters().keySet());
         Xml deletion = operation == Operation.DELETE_OBJECTS ? readDeletion(exchange) : null;
         return new S3Request(exchange, clientOf(exchange), operation, path[1], key, uri.parameters(), deletion);
     }
@@ -67,7 +76,10 @@ public record S3Request(Exchange exchange, String client, Operation operation, S
 
     /** What the request is about: its key, the keys that it deletes or the prefix that it lists. Never empty. */
     public List<String> keys() {
-        if (deletion != null) return deletion.all("Object").stream().map(object -> object.require("Key")).toList();
+        if (deletion != null)
+            return deletion.all("Object").stream()
+                    .map(object -> object.require("Key"))
+                    .toList();
         return List.of(key.isEmpty() ? parameter("prefix", "") : key);
     }
 
@@ -96,8 +108,10 @@ public record S3Request(Exchange exchange, String client, Operation operation, S
         }
         Xml deletion = new Payload(exchange).readXml();
         List<Xml> objects = deletion.all("Object");
-        if (objects.isEmpty() || objects.size() > MAX_DELETED_KEYS) throw Xml.malformed("DeleteObjects takes 1 to 1,000 keys");
-        if (objects.stream().anyMatch(object -> object.find("ETag").isPresent())) throw S3Error.notImplemented("conditions in DeleteObjects");
+        if (objects.isEmpty() || objects.size() > MAX_DELETED_KEYS)
+            throw Xml.malformed("DeleteObjects takes 1 to 1,000 keys");
+        if (objects.stream().anyMatch(object -> object.find("ETag").isPresent()))
+            throw S3Error.notImplemented("conditions in DeleteObjects");
         return deletion;
     }
 }
