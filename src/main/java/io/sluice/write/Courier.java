@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class Courier implements AutoCloseable {
     private static final long MAX_CALL_BYTES = 8 << 20;
     private static final long FIRST_PAUSE_MILLIS = 10;
-    private static final long MAX_PAUSE_MILLIS = 250;
+    private static final long MAX_PAUSE_MILLIS = 100;
 
     private final CatalogService catalog;
     private final ClusterView cluster;

@@ -20,7 +20,8 @@ public record Operation(String id, @Nullable String routing, Condition condition
     public record Index(byte[] source) implements Action {}
 
     /** Merges {@code changes} into the document. If there is none, {@code upsert} becomes it. */
-    public record Update(byte[] changes, byte @Nullable [] upsert, boolean detectNoop, boolean returnSource) implements Action {}
+    public record Update(byte[] changes, byte @Nullable [] upsert, boolean detectNoop, boolean returnSource)
+            implements Action {}
 
     public record Delete() implements Action {}
 
@@ -29,25 +30,35 @@ public record Operation(String id, @Nullable String routing, Condition condition
 
     public static void requireWithinLimit(String id, int sourceBytes) {
         if (sourceBytes > MAX_SOURCE_BYTES) {
-            throw SluiceException.illegalArgument("document [" + id + "] has " + sourceBytes + " bytes, and the limit is " + MAX_SOURCE_BYTES);
+            throw SluiceException.illegalArgument(
+                    "document [" + id + "] has " + sourceBytes + " bytes, and the limit is " + MAX_SOURCE_BYTES);
         }
     }
 
     static Operation readFrom(Decoder in) {
-        return new Operation(in.string(), in.optionalString(), Condition.readFrom(in), switch (in.count()) {
-            case 0 -> new Index(in.bytes());
-            case 1 -> new Update(in.bytes(), in.optional(Decoder::bytes), in.flag(), in.flag());
-            case 2 -> new Delete();
-            case 3 -> new Get(in.flag());
-            default -> throw new CorruptDataException("unknown operation");
-        });
+        return new Operation(
+                in.string(),
+                in.optionalString(),
+                Condition.readFrom(in),
+                switch (in.count()) {
+                    case 0 -> new Index(in.bytes());
+                    case 1 -> new Update(in.bytes(), in.optional(Decoder::bytes), in.flag(), in.flag());
+                    case 2 -> new Delete();
+                    case 3 -> new Get(in.flag());
+                    default -> throw new CorruptDataException("unknown operation");
+                });
     }
 
     void writeTo(Encoder out) {
         condition.writeTo(out.string(id).optionalString(routing));
         switch (action) {
             case Index index -> out.number(0).bytes(index.source());
-            case Update update -> out.number(1).bytes(update.changes()).optional(update.upsert(), (bytes, _) -> out.bytes(bytes)).flag(update.detectNoop()).flag(update.returnSource());
+            case Update update ->
+                out.number(1)
+                        .bytes(update.changes())
+                        .optional(update.upsert(), (bytes, _) -> out.bytes(bytes))
+                        .flag(update.detectNoop())
+                        .flag(update.returnSource());
             case Delete _ -> out.number(2);
             case Get get -> out.number(3).flag(get.realtime());
         }
@@ -59,11 +70,14 @@ public record Operation(String id, @Nullable String routing, Condition condition
 
     /** An estimate of the memory that it takes on its way, which also tracks the time to apply it. */
     long costBytes() {
-        return OVERHEAD_BYTES + (routing == null ? 0L : routing.length()) + switch (action) {
-            case Index index -> index.source().length;
-            case Update(byte[] changes, byte[] upsert, _, _) -> changes.length + (upsert == null ? 0 : upsert.length);
-            case Delete _, Get _ -> 0;
-        };
+        return OVERHEAD_BYTES
+                + (routing == null ? 0L : routing.length())
+                + switch (action) {
+                    case Index index -> index.source().length;
+                    case Update update ->
+                        update.changes().length + (update.upsert() == null ? 0 : update.upsert().length);
+                    case Delete _, Get _ -> 0;
+                };
     }
 
     static long costBytes(List<Operation> operations) {

@@ -4,7 +4,7 @@ import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 
 /**
- * A primary's figures. Documents and segments are as of its last flush, and totals count from its promotion.
+ * A primary's figures. Documents and segments are those of its published checkpoint, and totals count from its promotion.
  *
  * @param mergesRunning includes those that wait for replicas to fetch them, and forced merges that have yet to start
  */
