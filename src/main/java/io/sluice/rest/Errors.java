@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Failures;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -21,7 +22,7 @@ public final class Errors {
     public static SluiceException explain(Throwable failure) {
         Throwable cause = Failures.unwrap(failure);
         if (cause instanceof SluiceException known) return known;
-        if (cause instanceof java.util.concurrent.RejectedExecutionException) {
+        if (cause instanceof RejectedExecutionException) {
             return SluiceException.rejected("this node is too busy or is stopping");
         }
         LOG.error("a request failed unexpectedly", cause);

@@ -16,6 +16,8 @@ import java.util.SortedSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +71,7 @@ final class Exchange {
             return;
         }
         CompletableFuture<Role> role = authenticator.roleOf(http.getHeader(HttpHeaders.AUTHORIZATION));
-        if (role.state() == java.util.concurrent.Future.State.SUCCESS) {
+        if (role.state() == Future.State.SUCCESS) {
             admit(role.join());
             return;
         }
@@ -174,7 +176,7 @@ final class Exchange {
         try {
             if (incoming.needsWorker()) services.workers().execute(() -> run(route, head, incoming));
             else run(route, head, incoming);
-        } catch (java.util.concurrent.RejectedExecutionException e) {
+        } catch (RejectedExecutionException e) {
             refuse(e);
         }
     }

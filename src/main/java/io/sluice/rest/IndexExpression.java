@@ -55,6 +55,10 @@ public record IndexExpression(
 
     /** The indices, in name order. Throws {@code index_not_found} for what is missing and may not be. */
     public List<IndexTarget> targets(Catalog catalog) {
+        return targets(catalog, true);
+    }
+
+    private List<IndexTarget> targets(Catalog catalog, boolean throughAliases) {
         SortedMap<String, IndexTarget> found = new TreeMap<>();
         boolean wildcardSeen = false;
         for (String part : parts) {
@@ -69,6 +73,16 @@ public record IndexExpression(
             boolean wildcard = Wildcards.isPattern(name);
             wildcardSeen |= wildcard;
             List<IndexTarget> matches = wildcard && !expandWildcards ? List.of() : matching(catalog, name);
+            if (!throughAliases
+                    && matches.stream().anyMatch(match -> !match.aliases().isEmpty())) {
+                if (!wildcard && !ignoreUnavailable) {
+                    throw SluiceException.illegalArgument("The provided expression [" + name
+                            + "] matches an alias, specify the corresponding concrete indices instead.");
+                }
+                matches = matches.stream()
+                        .filter(match -> match.aliases().isEmpty())
+                        .toList();
+            }
             if (matches.isEmpty() && !excludes && !(wildcard ? allowNoIndices : ignoreUnavailable)) {
                 throw SluiceException.indexNotFound(name);
             }
@@ -83,6 +97,11 @@ public record IndexExpression(
 
     public List<IndexMetadata> indices(Catalog catalog) {
         return targets(catalog).stream().map(IndexTarget::index).toList();
+    }
+
+    /** As {@link #indices}, for changes that an alias must not be able to pass on to its indices, such as deletion. */
+    public List<IndexMetadata> concreteIndices(Catalog catalog) {
+        return targets(catalog, false).stream().map(IndexTarget::index).toList();
     }
 
     /** Each way in which the name or pattern reaches an index. */

@@ -42,7 +42,7 @@ public final class IndexResolver {
 
     /** The index that takes writes sent to a name or alias. {@link IndexCreator} also creates a missing one. */
     public CompletableFuture<IndexTarget> forWrite(String name) {
-        return lookUp(catalog -> forWrite(catalog, name));
+        return lookUp(catalog -> unblocked(forWrite(catalog, name)));
     }
 
     /** Asks the cached catalog, and the latest one if the answer is a 404. */
@@ -83,7 +83,7 @@ public final class IndexResolver {
                 + targets.stream().map(target -> target.index().name()).toList() + ", can't execute a single index op");
     }
 
-    static IndexTarget forWrite(Catalog catalog, String name) {
+    public static IndexTarget forWrite(Catalog catalog, String name) {
         List<IndexTarget> targets = named(catalog, name);
         for (IndexTarget target : targets) {
             if (target.aliases().isEmpty()
@@ -94,6 +94,18 @@ public final class IndexResolver {
         throw SluiceException.illegalArgument("no write index is defined for alias [" + name
                 + "]. The write index may be explicitly disabled using is_write_index=false or the alias points to"
                 + " multiple indices without one being designated as a write index");
+    }
+
+    private static IndexTarget unblocked(IndexTarget target) {
+        for (String block : List.of("write", "read_only")) {
+            if (target.index().settings().path("blocks").path(block).asBoolean()) {
+                throw new SluiceException(
+                        403,
+                        "cluster_block_exception",
+                        "index [" + target.index().name() + "] is blocked by its setting [index.blocks." + block + "]");
+            }
+        }
+        return target;
     }
 
     private static List<IndexTarget> named(Catalog catalog, String name) {

@@ -50,6 +50,14 @@ public record RestRequest(String method, Map<String, String> params, byte[] body
         };
     }
 
+    /** One of the choices, of which the first is the default. */
+    public String choice(String name, List<String> choices) {
+        String value = params.getOrDefault(name, choices.getFirst());
+        if (choices.contains(value)) return value;
+        throw SluiceException.illegalArgument(
+                "parameter [" + name + "] must be one of " + choices + ", and was [" + value + "]");
+    }
+
     public int integer(String name, int fallback) {
         long value = number(name, fallback);
         if (value != (int) value) throw notA("int", name);

@@ -1,0 +1,53 @@
+package io.sluice.rest.admin;
+
+import io.sluice.catalog.CatalogService;
+import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.ClusterView;
+import io.sluice.index.LocalCopies;
+import io.sluice.mapping.Schemas;
+import io.sluice.rest.IndexCreator;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.Route;
+import io.sluice.transport.Transport;
+import io.sluice.write.WriteRouter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Puts together every endpoint of this package. It also answers other nodes' calls for this node's figures. */
+public final class AdminEndpoints {
+    private final IndexLifecycle lifecycle;
+    private final List<Route> routes;
+
+    public AdminEndpoints(
+            CatalogService catalogs,
+            ClusterView cluster,
+            ClusterAdmin admin,
+            Transport transport,
+            Schemas schemas,
+            LocalCopies copies,
+            WriteRouter writes) {
+        IndexResolver resolver = new IndexResolver(catalogs);
+        CatalogEditor editor = new CatalogEditor(catalogs);
+        HealthWatch health = new HealthWatch(catalogs, admin);
+        NodeReports reports = new NodeReports(cluster, transport, copies);
+        lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
+        routes = Stream.of(
+                        new IndexEndpoints(resolver, editor, lifecycle, schemas).routes(),
+                        new AliasEndpoints(resolver, editor).routes(),
+                        new StatsEndpoint(resolver, health, reports, writes).routes(),
+                        new HealthEndpoint(health).routes(),
+                        new PlacementEndpoints(resolver, cluster, admin, health).routes(),
+                        new NodeEndpoints(catalogs, cluster, reports).routes(),
+                        new CatEndpoints(catalogs, health, reports).routes())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    public List<Route> routes() {
+        return routes;
+    }
+
+    public IndexCreator indexCreator() {
+        return lifecycle;
+    }
+}
