@@ -1,15 +1,93 @@
 package io.sluice.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Json;
+import io.sluice.common.JsonOptions;
+import io.sluice.common.SluiceException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code _analyze} call. */
-@SuppressWarnings("DoNotCallSuggester")
+import io.sluice.mapping.analysis.Analyzers;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+/** The {@code _analyze} call, which shows the tokens that an analyzer makes of a text. */
 public final class AnalyzeRequest {
+    private static final int MAX_TOKENS = 10_000;
+
     private AnalyzeRequest() {}
 
+    /** @param schema that of the index in the request's path, if there is one */
     public static ObjectNode answer(@Nullable Schema schema, JsonNode request) {
-        throw new UnsupportedOperationException();
+        var options = new JsonOptions(request, "[_analyze]", SluiceException::illegalArgument);
+        options.require("text");
+        options.onlyDefault("explain", "false");
+        List<String> texts = options.texts("text");
+        Analyzer analyzer = analyzer(schema == null ? Schema.of(Json.object(), Json.object()) : schema, options);
+        options.finish();
+        ObjectNode response = Json.object();
+        try {
+            listTokens(analyzer, texts, response.putArray("tokens"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return response;
+    }
+
+    private static Analyzer analyzer(Schema schema, JsonOptions options) {
+        Analyzers analyzers = schema.rules().analyzers();
+        if (Stream.of("tokenizer", "filter", "char_filter").anyMatch(step -> options.get(step) != null)) return analyzers.chain(options);
+        String normalizer = options.text("normalizer");
+        if (normalizer != null) return analyzers.requireNormalizer(normalizer, SluiceException::illegalArgument);
+        String name = options.text("analyzer");
+        MappedField field = schema.field(options.text("field", ""));
+        if (name != null || field == null) {
+            return analyzers.requireAnalyzer(name == null ? "default" : name, SluiceException::illegalArgument);
+        }
+        return switch (field) {
+            case MappedText text -> text.analyzer();
+            case MappedKeyword keyword -> Objects.requireNonNullElse(
+                    keyword.searchAnalyzer(false), analyzers.requireAnalyzer("keyword", SluiceException::illegalArgument));
+            default -> throw options.error("cannot analyze " + field);
+        };
+    }
+
+    private static void listTokens(Analyzer analyzer, List<String> texts, ArrayNode tokens) throws IOException {
+        int position = -1;
+        int base = 0;
+        for (String text : texts) {
+            try (TokenStream stream = analyzer.tokenStream("", text)) {
+                CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
+                OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
+                PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
+                PositionLengthAttribute length = stream.addAttribute(PositionLengthAttribute.class);
+                TypeAttribute type = stream.addAttribute(TypeAttribute.class);
+                stream.reset();
+                while (stream.incrementToken()) {
+                    if (tokens.size() == MAX_TOKENS) throw SluiceException.illegalArgument("[_analyze] shows at most " + MAX_TOKENS + " tokens");
+                    position += increment.getPositionIncrement();
+                    ObjectNode token = tokens.addObject()
+                            .put("token", term.toString())
+                            .put("start_offset", base + offsets.startOffset())
+                            .put("end_offset", base + offsets.endOffset())
+                            .put("type", type.type())
+                            .put("position", position);
+                    if (length.getPositionLength() > 1) token.put("positionLength", length.getPositionLength());
+                }
+                stream.end();
+                base += offsets.endOffset() + 1;
+                position += increment.getPositionIncrement() + MappedText.POSITION_GAP;
+            }
+        }
     }
 }

@@ -1,11 +1,178 @@
 package io.sluice.mapping;
 
-/** Turns a document's source into Lucene fields. */
-@SuppressWarnings("DoNotCallSuggester")
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Json;
+import io.sluice.common.SluiceException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
+import io.sluice.mapping.MappedObject.Dynamic;
+import org.apache.lucene.index.IndexableField;
+/** Turns a document's source into Lucene fields in one streaming pass. What the index writer would refuse is a 400. */
 public final class DocumentParser {
-    private DocumentParser() {}
+    /** The most Lucene fields that one document may make. */
+    static final int MAX_VALUES = 100_000;
+
+    private static final int PREVIEW_LENGTH = 100;
+
+    private final Schema schema;
+    private final String id;
+    private final JsonParser json;
+    private final List<IndexableField> fields = new ArrayList<>(48);
+    private final Map<String, JsonNode> additions = new LinkedHashMap<>();
+    private boolean copying;
+
+    private DocumentParser(Schema schema, String id, JsonParser json) {
+        this.schema = schema;
+        this.id = id;
+        this.json = json;
+    }
 
     public static ParsedDocument parse(Schema schema, String id, byte[] source) {
-        throw new UnsupportedOperationException();
+        DocumentParser pass = read(schema, id, source);
+        if (pass.additions.isEmpty()) return new ParsedDocument.Fields(pass.fields);
+        ObjectNode addition = Json.object();
+        addition.putObject("properties").setAll(pass.additions);
+        // A document that its own additions would not accept must leave the mapping alone.
+        read(schema.mergeDynamic(addition), id, source);
+        return new ParsedDocument.NeedsMapping(addition);
+    }
+
+    private static DocumentParser read(Schema schema, String id, byte[] source) {
+        try (JsonParser json = Json.MAPPER.getFactory().createParser(source)) {
+            if (!(json instanceof UTF8StreamJsonParser) || json.nextToken() != JsonToken.START_OBJECT) {
+                throw MappingCompiler.invalid("failed to parse: a document must be a JSON object in UTF-8");
+            }
+            var pass = new DocumentParser(schema, id, json);
+            pass.object(schema.root());
+            if (json.nextToken() != null) throw MappingCompiler.invalid("failed to parse: there is text after the document");
+            return pass;
+        } catch (IOException e) {
+            String cause = e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
+            throw MappingCompiler.invalid("failed to parse: " + cause);
+        }
+    }
+
+    private void object(MappedObject object) throws IOException {
+        if (!object.enabled()) {
+            json.skipChildren();
+            return;
+        }
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            json.nextToken();
+            property(object, name);
+        }
+    }
+
+    /** Reads the current value as the child of that name, which may be dotted. */
+    private void property(MappedObject parent, String name) throws IOException {
+        Mapped child = parent.children().get(name);
+        if (child != null) {
+            value(child, parent, name);
+            return;
+        }
+        if (name.isBlank() || name.startsWith(".") || name.endsWith(".") || name.contains("..")) {
+            throw MappingCompiler.invalid("field name [" + parent.prefix() + name + "] is empty or has an empty part");
+        }
+        int dot = name.indexOf('.');
+        if (dot < 0) {
+            if (acceptsNew(parent, name)) value(null, parent, name);
+            return;
+        }
+        String head = name.substring(0, dot);
+        MappedObject object = switch (parent.children().get(head)) {
+            case null -> acceptsNew(parent, head) ? newObject(parent, head) : null;
+            case MappedObject known -> known;
+            case MappedField field -> throw MappingCompiler.invalid(
+                    "Could not add [" + parent.prefix() + name + "]: " + field + " is not an object");
+        };
+        if (object != null && object.enabled()) property(object, name.substring(dot + 1));
+        else json.skipChildren();
+    }
+
+    private void value(@Nullable Mapped mapped, MappedObject parent, String name) throws IOException {
+        JsonToken token = json.currentToken();
+        if (token == JsonToken.START_ARRAY) {
+            while (json.nextToken() != JsonToken.END_ARRAY) value(mapped, parent, name);
+        } else if (mapped instanceof MappedField field) {
+            field(field, token);
+        } else if (token == JsonToken.START_OBJECT) {
+            object(mapped instanceof MappedObject known ? known : newObject(parent, name));
+        } else if (token == JsonToken.VALUE_NULL) {
+            return;
+        } else if (mapped == null) {
+            add(parent.prefix() + name, DynamicFields.definition(token, json.getText(), schema.mappings()));
+        } else if (mapped instanceof MappedObject object && object.enabled()) {
+            throw MappingCompiler.invalid("object mapping for [" + parent.prefix() + name + "] tried to parse field ["
+                    + name + "] as object, but found a concrete value");
+        }
+    }
+
+    private void field(MappedField field, JsonToken token) throws IOException {
+        if (token == JsonToken.START_OBJECT) throw malformed(field, "{...}", "an object is not a value");
+        String text = json.getText();
+        index(field, token, text);
+        for (MappedField subfield : field.subfields()) index(subfield, token, text);
+        if (copying || field.copyTo().isEmpty()) return;
+        copying = true;
+        for (String target : field.copyTo()) property(schema.root(), target);
+        copying = false;
+    }
+
+    private void index(MappedField field, JsonToken token, String text) {
+        try {
+            field.index(token, text, fields);
+        } catch (IllegalArgumentException e) {
+            if (!field.ignoresMalformed()) throw malformed(field, text, String.valueOf(e.getMessage()));
+        }
+        if (fields.size() > MAX_VALUES) throw MappingCompiler.invalid("a document may index at most " + MAX_VALUES + " values");
+    }
+
+    /** Whether an unknown child is to be mapped. If it is to be ignored, its value is skipped. */
+    private boolean acceptsNew(MappedObject parent, String name) throws IOException {
+        String prefix = parent.prefix();
+        if (prefix.isEmpty() && Schema.isReserved(name)) {
+            throw MappingCompiler.invalid("Field [" + name + "] is a metadata field and cannot be added inside a document."
+                    + " Use the index API request parameters.");
+        }
+        if (parent.dynamic() == Dynamic.STRICT) {
+            String within = prefix.isEmpty() ? "_doc" : prefix.substring(0, prefix.length() - 1);
+            throw new SluiceException(400, "strict_dynamic_mapping_exception",
+                    "mapping set to strict, dynamic introduction of [" + name + "] within [" + within + "] is not allowed");
+        }
+        if (parent.dynamic() == Dynamic.FALSE) json.skipChildren();
+        return parent.dynamic() == Dynamic.TRUE;
+    }
+
+    private MappedObject newObject(MappedObject parent, String name) {
+        String prefix = parent.prefix() + name + ".";
+        int maxDepth = schema.rules().maxDepth();
+        if (prefix.chars().filter(character -> character == '.').count() >= maxDepth) throw MappingMerger.tooDeep(maxDepth, prefix);
+        ObjectNode definition = DynamicFields.typed("object");
+        add(parent.prefix() + name, definition);
+        return new MappedObject(prefix, Dynamic.TRUE, true, Map.of(), definition);
+    }
+
+    private void add(String name, ObjectNode definition) {
+        additions.putIfAbsent(name, definition);
+        if (additions.size() > schema.rules().maxFields()) throw MappingCompiler.tooManyFields(schema.rules().maxFields());
+    }
+
+    private SluiceException malformed(MappedField field, String value, String cause) {
+        return MappingCompiler.invalid("failed to parse " + field + " in document with id '" + id + "'. Preview of field's value: '"
+                + preview(value) + "': " + preview(cause));
+    }
+
+    private static String preview(String text) {
+        return text.length() <= 2 * PREVIEW_LENGTH ? text : text.substring(0, PREVIEW_LENGTH) + "...";
     }
 }

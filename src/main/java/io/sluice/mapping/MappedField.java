@@ -1,9 +1,30 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.JsonOptions;
+import io.sluice.common.SluiceException;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One searchable field. Immutable. */
-public abstract class MappedField {
+import com.fasterxml.jackson.core.JsonToken;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
+/**
+ * One field: how its values are indexed, and so how they are found. Immutable. Indexing and the query methods throw
+ * {@link IllegalArgumentException} for a value that does not fit, and the caller decides what the client is told.
+ */
+public abstract non-sealed class MappedField implements Mapped {
+    /** Lists a document's fields that have neither doc values nor norms to show that they exist. */
+    static final String FIELD_NAMES = "_field_names";
+
     /** How values are kept for sorting and aggregating. */
     public enum DocValues {
         NONE,
@@ -15,19 +36,116 @@ public abstract class MappedField {
         DOUBLE
     }
 
+    final boolean indexed;
+    private final String name;
+    private final String type;
+    private final ObjectNode definition;
+    private final List<MappedField> subfields;
+    private final List<String> copyTo;
+    private final @Nullable JsonNode nullValue;
+
+    MappedField(FieldSpec spec) {
+        JsonOptions options = spec.options();
+        name = spec.name();
+        type = spec.type();
+        subfields = spec.subfields();
+        definition = options.changed();
+        indexed = options.flag("index", true);
+        copyTo = options.texts("copy_to");
+        if (!copyTo.isEmpty()) copyTo.forEach(definition.putArray("copy_to")::add);
+        nullValue = type.equals("text") || options.text("null_value") == null ? null : options.get("null_value");
+        // Values are always read back from the source, so this changes no answer.
+        options.flag("store", false);
+        JsonNode meta = options.get("meta");
+        if (meta != null && !(meta.isObject() && meta.valueStream().allMatch(JsonNode::isTextual))) {
+            throw options.invalid("meta", "must be an object of strings");
+        }
+        if (meta != null && !meta.isEmpty()) definition.set("meta", meta);
+    }
+
     /** The full, dotted name, which is also the Lucene field's. */
-    public abstract String name();
+    public final String name() {
+        return name;
+    }
 
     /** As in the mapping, such as {@code keyword}. */
-    public abstract String type();
+    public final String type() {
+        return type;
+    }
+
+    @Override
+    public final ObjectNode definition() {
+        return definition;
+    }
 
     public abstract DocValues docValues();
 
     /** The kind of doc values, or a 400 that says why the field cannot be sorted or aggregated. */
-    public abstract DocValues requireDocValues();
+    public final DocValues requireDocValues() {
+        if (docValues() != DocValues.NONE) return docValues();
+        throw SluiceException.illegalArgument(type.equals("text")
+                ? "Text fields are not optimised for sorting and aggregations. Use a keyword field instead of [" + name + "]"
+                : "Can't sort or aggregate on [" + name + "] because it has no doc values");
+    }
 
-    public abstract double decode(long docValue);
+    public double decode(long docValue) {
+        return (double) docValue;
+    }
 
     /** For fields with numeric doc values. A null pattern or zone means the field's own. */
-    public abstract ValueFormat format(@Nullable String pattern, @Nullable String timeZone);
+    public ValueFormat format(@Nullable String pattern, @Nullable String timeZone) {
+        throw SluiceException.illegalArgument(this + " has no numeric values");
+    }
+
+    public final boolean searchable() {
+        return indexed || docValues() != DocValues.NONE;
+    }
+
+    public abstract Query termQuery(String value, LongSupplier nowMillis);
+
+    /** Matches any of the values, with a constant score. */
+    public abstract Query termsQuery(List<String> values, LongSupplier nowMillis);
+
+    public abstract Query rangeQuery(Bounds bounds, LongSupplier nowMillis);
+
+    public final Query existsQuery() {
+        return showsExistence()
+                ? new FieldExistsQuery(name)
+                : new ConstantScoreQuery(new TermQuery(new Term(FIELD_NAMES, name)));
+    }
+
+    @Override
+    public final String toString() {
+        return "field [" + name + "] of type [" + type + "]";
+    }
+
+    /** Adds the Lucene fields for one JSON value, which may be null. Subfields and copies are the caller's job. */
+    final void index(JsonToken token, String text, List<IndexableField> out) {
+        int before = out.size();
+        if (token != JsonToken.VALUE_NULL) indexValue(token, text, out);
+        else if (nullValue != null) indexValue(nullValue.asToken(), nullValue.asText(), out);
+        if (out.size() > before && !showsExistence()) out.add(new StringField(FIELD_NAMES, name, Field.Store.NO));
+    }
+
+    abstract void indexValue(JsonToken token, String text, List<IndexableField> out);
+
+    boolean showsExistence() {
+        return docValues() != DocValues.NONE;
+    }
+
+    boolean ignoresMalformed() {
+        return false;
+    }
+
+    final List<MappedField> subfields() {
+        return subfields;
+    }
+
+    final List<String> copyTo() {
+        return copyTo;
+    }
+
+    final void requireSearchable() {
+        if (!searchable()) throw new IllegalArgumentException("Cannot search on field [" + name + "] since it is not indexed");
+    }
 }

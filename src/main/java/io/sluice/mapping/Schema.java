@@ -1,45 +1,110 @@
 package io.sluice.mapping;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Json;
+import io.sluice.common.JsonOptions;
 import java.util.List;
-import org.apache.lucene.analysis.Analyzer;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One version of an index's mapping, compiled. Immutable. */
-@SuppressWarnings("DoNotCallSuggester")
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
+/** One version of an index's mapping, compiled. Immutable. Whatever is wrong with a mapping is a 400. */
 public final class Schema {
-    private Schema() {}
+    private final IndexRules rules;
+    private final MappedObject root;
+    private final Map<String, MappedField> fields;
+    private final Map<String, MappedField> metadataFields;
 
-    /** Compiles and validates; what is wrong is a 400. */
+    private Schema(IndexRules rules, ObjectNode expanded) {
+        var compiler = new MappingCompiler(rules);
+        this.rules = rules;
+        root = compiler.root(expanded);
+        fields = compiler.fields();
+        metadataFields = Map.of("_id", metadataField("_id", rules), "_routing", metadataField("_routing", rules));
+    }
+
+    /** @param settings the index's settings as a tree, without the leading {@code index} */
     public static Schema of(ObjectNode settings, ObjectNode mappings) {
-        throw new UnsupportedOperationException();
+        return of(IndexRules.of(settings), mappings);
     }
 
+    static Schema of(IndexRules rules, ObjectNode mappings) {
+        return new Schema(rules, new MappingMerger(rules.maxDepth(), false).merge(Json.object(), mappings));
+    }
+
+    /** The canonical mapping, for the catalog and for clients. It must not be changed. */
     public ObjectNode mappings() {
-        throw new UnsupportedOperationException();
+        return root.definition();
     }
 
+    /** This schema with a user's additions, which may not change what indexed values mean. */
     public Schema merge(ObjectNode addition) {
-        throw new UnsupportedOperationException();
+        return merge(addition, false);
     }
 
+    /** This schema with a document's new fields. One that has been mapped meanwhile keeps its mapping. */
     public Schema mergeDynamic(ObjectNode addition) {
-        throw new UnsupportedOperationException();
+        return merge(addition, true);
     }
 
+    /** The field of that full name, or null if it is unmapped or an object. */
     public @Nullable MappedField field(String name) {
-        throw new UnsupportedOperationException();
+        MappedField field = fields.get(name);
+        return field != null ? field : metadataFields.get(name);
     }
 
+    /** The fields whose full names match, where {@code *} stands for any text. A wildcard skips metadata fields. */
     public List<MappedField> fieldsMatching(String pattern) {
-        throw new UnsupportedOperationException();
+        if (!pattern.contains("*")) return Stream.ofNullable(field(pattern)).toList();
+        return fields.values().stream().filter(field -> Wildcards.matches(pattern, field.name())).toList();
+    }
+
+    /** Whether the name is one of a document's metadata fields, which a mapping cannot define. */
+    public static boolean isReserved(String name) {
+        return MappingCompiler.RESERVED.contains(name);
     }
 
     public boolean routingRequired() {
-        throw new UnsupportedOperationException();
+        return mappings().has("_routing");
     }
 
+    public IndexRules rules() {
+        return rules;
+    }
+
+    /** For an index writer that takes only documents parsed with this schema. */
     public Analyzer indexAnalyzer() {
-        throw new UnsupportedOperationException();
+        return indexAnalyzer(() -> this);
+    }
+
+    static Analyzer indexAnalyzer(Supplier<Schema> latest) {
+        return new DelegatingAnalyzerWrapper(Analyzer.PER_FIELD_REUSE_STRATEGY) {
+            @Override
+            protected Analyzer getWrappedAnalyzer(String field) {
+                Schema schema = latest.get();
+                // The writer also asks about the gap between the values of fields that it does not analyze.
+                return schema.fields.get(field) instanceof MappedText text
+                        ? text.indexingAnalyzer()
+                        : schema.rules.analyzers().requireAnalyzer("keyword", MappingCompiler::invalid);
+            }
+        };
+    }
+
+    MappedObject root() {
+        return root;
+    }
+
+    private Schema merge(ObjectNode addition, boolean keepExisting) {
+        var merged = new Schema(rules, new MappingMerger(rules.maxDepth(), keepExisting).merge(mappings(), addition));
+        MappingMerger.requireCompatible(root, merged.root, "_doc");
+        return merged;
+    }
+
+    private static MappedField metadataField(String name, IndexRules rules) {
+        var options = new JsonOptions(Json.object().put("doc_values", false).put("use_similarity", name.equals("_routing")), name, MappingCompiler::invalid);
+        return MappingCompiler.create(new FieldSpec(name, "keyword", options, rules, List.of()));
     }
 }

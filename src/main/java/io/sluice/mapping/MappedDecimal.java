@@ -1,0 +1,68 @@
+package io.sluice.mapping;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.FloatNode;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.NumericUtils;
+/** A double, or a float, which is kept as the double that equals it. */
+final class MappedDecimal extends MappedNumber {
+    private final boolean single;
+    private final boolean coerce;
+
+    MappedDecimal(FieldSpec spec) {
+        super(spec);
+        single = spec.type().equals("float");
+        coerce = spec.options().flag("coerce", spec.rules().coerce());
+    }
+
+    @Override
+    DocValues kind() {
+        return DocValues.DOUBLE;
+    }
+
+    @Override
+    public double decode(long docValue) {
+        return NumericUtils.sortableLongToDouble(docValue);
+    }
+
+    @Override
+    void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        if (holdsNumber(token, text, coerce)) add(encode(text), out);
+    }
+
+    @Override
+    public Query termQuery(String value, LongSupplier nowMillis) {
+        return between(encode(value), true, encode(value), true);
+    }
+
+    @Override
+    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
+        return anyOf(values.stream().mapToLong(this::encode));
+    }
+
+    @Override
+    public Query rangeQuery(Bounds bounds, LongSupplier nowMillis) {
+        return between(
+                bounds.from() == null ? Long.MIN_VALUE : encode(bounds.from()), bounds.includeFrom(),
+                bounds.to() == null ? Long.MAX_VALUE : encode(bounds.to()), bounds.includeTo());
+    }
+
+    @Override
+    public ValueFormat format(@Nullable String pattern, @Nullable String timeZone) {
+        return new NumberFormat(this, pattern, timeZone,
+                docValue -> single ? FloatNode.valueOf((float) decode(docValue)) : DoubleNode.valueOf(decode(docValue)),
+                this::encode);
+    }
+
+    private long encode(String text) {
+        double value = single ? Float.parseFloat(text) : Double.parseDouble(text);
+        if (!Double.isFinite(value)) throw new IllegalArgumentException("[" + type() + "] supports only finite values");
+        return NumericUtils.doubleToSortableLong(value);
+    }
+}

@@ -1,0 +1,19 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Map;
+
+/**
+ * An object and its children.
+ *
+ * @param prefix what its children's full names start with; empty for the document itself
+ * @param dynamic what an unknown child does, inherited unless the object says otherwise
+ */
+record MappedObject(String prefix, Dynamic dynamic, boolean enabled, Map<String, Mapped> children, ObjectNode definition)
+        implements Mapped {
+    enum Dynamic {
+        TRUE,
+        FALSE,
+        STRICT
+    }
+}

@@ -1,0 +1,71 @@
+package io.sluice.mapping;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import java.math.BigDecimal;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.Query;
+/** A decimal kept as a whole number of steps, such as a price in cents. */
+final class MappedScaledFloat extends MappedNumber {
+    private final double factor;
+    private final boolean coerce;
+
+    MappedScaledFloat(FieldSpec spec) {
+        super(spec);
+        coerce = spec.options().flag("coerce", spec.rules().coerce());
+        factor = spec.options().number("scaling_factor", 0);
+        if (factor <= 0) throw spec.options().invalid("scaling_factor", "must be a positive number");
+    }
+
+    @Override
+    DocValues kind() {
+        return DocValues.DOUBLE;
+    }
+
+    @Override
+    public double decode(long docValue) {
+        return docValue / factor;
+    }
+
+    @Override
+    void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        if (holdsNumber(token, text, coerce)) add(encode(text), out);
+    }
+
+    @Override
+    public Query termQuery(String value, LongSupplier nowMillis) {
+        return between(encode(value), true, encode(value), true);
+    }
+
+    @Override
+    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
+        return anyOf(values.stream().mapToLong(this::encode));
+    }
+
+    @Override
+    public Query rangeQuery(Bounds bounds, LongSupplier nowMillis) {
+        double from = bounds.from() == null ? Double.NEGATIVE_INFINITY : scale(bounds.from());
+        double to = bounds.to() == null ? Double.POSITIVE_INFINITY : scale(bounds.to());
+        return between(
+                (long) Math.ceil(bounds.includeFrom() ? from : Math.nextUp(from)), true,
+                (long) Math.floor(bounds.includeTo() ? to : Math.nextDown(to)), true);
+    }
+
+    @Override
+    public ValueFormat format(@Nullable String pattern, @Nullable String timeZone) {
+        return new NumberFormat(this, pattern, timeZone, docValue -> DoubleNode.valueOf(decode(docValue)), this::encode);
+    }
+
+    private long encode(String text) {
+        return Math.round(parseFinite(text) * factor);
+    }
+
+    /** In decimal, since 79.99 * 100 in binary is just under 7999 and would move the bound. */
+    private double scale(String text) {
+        return BigDecimal.valueOf(parseFinite(text)).multiply(BigDecimal.valueOf(factor)).doubleValue();
+    }
+}

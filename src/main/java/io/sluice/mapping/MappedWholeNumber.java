@@ -1,0 +1,81 @@
+package io.sluice.mapping;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.LongNode;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.Query;
+/** A long, integer, short or byte. */
+final class MappedWholeNumber extends MappedNumber {
+    private static final int MAX_DIGITS = 400;
+
+    private final long largest;
+    private final boolean coerce;
+
+    MappedWholeNumber(FieldSpec spec, long largest) {
+        super(spec);
+        this.largest = largest;
+        coerce = spec.options().flag("coerce", spec.rules().coerce());
+    }
+
+    @Override
+    DocValues kind() {
+        return DocValues.LONG;
+    }
+
+    @Override
+    void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        if (!holdsNumber(token, text, coerce)) return;
+        long value = token == JsonToken.VALUE_NUMBER_INT ? Long.parseLong(text) : round(text, RoundingMode.DOWN);
+        if (!coerce && !isWhole(text)) throw new IllegalArgumentException("the value has a decimal part");
+        if (value > largest || value < -largest - 1) throw new IllegalArgumentException("the value is out of range");
+        add(value, out);
+    }
+
+    @Override
+    public Query termQuery(String value, LongSupplier nowMillis) {
+        return rangeQuery(new Bounds(value, true, value, true, null, null), nowMillis);
+    }
+
+    @Override
+    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
+        return anyOf(values.stream().filter(MappedWholeNumber::isWhole).mapToLong(value -> round(value, RoundingMode.DOWN)));
+    }
+
+    @Override
+    public Query rangeQuery(Bounds bounds, LongSupplier nowMillis) {
+        String from = bounds.from();
+        String to = bounds.to();
+        return between(
+                from == null ? Long.MIN_VALUE : round(from, bounds.includeFrom() ? RoundingMode.CEILING : RoundingMode.FLOOR),
+                from == null || bounds.includeFrom(),
+                to == null ? Long.MAX_VALUE : round(to, bounds.includeTo() ? RoundingMode.FLOOR : RoundingMode.CEILING),
+                to == null || bounds.includeTo());
+    }
+
+    @Override
+    public ValueFormat format(@Nullable String pattern, @Nullable String timeZone) {
+        return new NumberFormat(this, pattern, timeZone, LongNode::valueOf, text -> round(text, RoundingMode.DOWN));
+    }
+
+    private static boolean isWhole(String text) {
+        return round(text, RoundingMode.FLOOR) == round(text, RoundingMode.CEILING);
+    }
+
+    private static long round(String text, RoundingMode mode) {
+        // A huge exponent or a million digits would keep BigDecimal busy for minutes.
+        if (text.length() > MAX_DIGITS) throw new IllegalArgumentException("the number is too long");
+        BigDecimal value = new BigDecimal(text.trim());
+        try {
+            if (Math.abs((long) value.scale()) > MAX_DIGITS) throw new ArithmeticException();
+            return value.setScale(0, mode).longValueExact();
+        } catch (ArithmeticException e) {
+            throw new IllegalArgumentException("Value [" + text + "] is out of range for a long", e);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Json;
+import io.sluice.common.JsonOptions;
+import io.sluice.common.SluiceException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+import com.fasterxml.jackson.core.JsonToken;
+import io.sluice.mapping.MappedObject.Dynamic;
+/** Checks a mapping whose dotted names are already expanded, and builds its objects and fields. Used once. */
+final class MappingCompiler {
+    /** Names that the engine or OpenSearch's API gives a meaning to. */
+    static final Set<String> RESERVED = Set.of("_id", "_routing", "_source", "_version", "_seq_no", "_primary_term", "_index",
+            "_ignored", "_nested_path", "_doc_count", "_data_stream_timestamp", MappedField.FIELD_NAMES);
+
+    private final IndexRules rules;
+    private final Map<String, MappedField> fields = new LinkedHashMap<>();
+    private int count;
+
+    MappingCompiler(IndexRules rules) {
+        this.rules = rules;
+    }
+
+    static SluiceException invalid(String reason) {
+        return new SluiceException(400, "mapper_parsing_exception", reason);
+    }
+
+    static SluiceException tooManyFields(int limit) {
+        return SluiceException.illegalArgument("Limit of total fields [" + limit + "] has been exceeded");
+    }
+
+    /** Every field by full name, subfields included, once {@link #root} has run. */
+    Map<String, MappedField> fields() {
+        return fields;
+    }
+
+    MappedObject root(ObjectNode mapping) {
+        var options = new JsonOptions(mapping, "the root of the mapping", MappingCompiler::invalid);
+        JsonNode meta = options.get("_meta");
+        if (meta != null && !meta.isObject()) throw options.invalid("_meta", "must be an object");
+        if (meta != null && depth(meta) > Json.MAX_NESTING / 2) throw options.error("has a [_meta] that nests too deeply");
+        if (meta != null) options.changed().set("_meta", meta);
+        JsonOptions routing = section(options, "_routing");
+        if (routing.flag("required", false)) options.changed().set("_routing", routing.changed());
+        routing.finish();
+        JsonOptions source = section(options, "_source");
+        source.onlyDefault("enabled", "true");
+        source.finish();
+        for (String detection : List.of("date_detection", "numeric_detection")) {
+            if (options.get(detection) != null) options.changed().put(detection, options.flag(detection, false));
+        }
+        if (!options.list("dynamic_templates").isEmpty()) throw options.error("does not support [dynamic_templates]");
+        MappedObject root = object("", options, Dynamic.TRUE);
+        for (String name : root.children().keySet()) {
+            if (RESERVED.contains(name)) throw invalid("Field [" + name + "] is a metadata field and cannot be mapped");
+        }
+        return root;
+    }
+
+    private MappedObject object(String prefix, JsonOptions options, Dynamic inherited) {
+        ObjectNode definition = options.changed();
+        Dynamic dynamic = options.choice("dynamic", inherited);
+        if (options.get("dynamic") != null) definition.put("dynamic", dynamic.name().toLowerCase(Locale.ROOT));
+        boolean enabled = options.flag("enabled", true);
+        Map<String, Mapped> children = new HashMap<>();
+        sorted(options.get("properties")).forEach((name, child) -> {
+            Mapped mapped = MappingMerger.isObject(child) ? childObject(prefix + name, child, dynamic) : field(prefix + name, child, false);
+            children.put(name, mapped);
+            definition.withObjectProperty("properties").set(name, mapped.definition());
+        });
+        options.finish();
+        return new MappedObject(prefix, dynamic, enabled, children, definition);
+    }
+
+    private MappedObject childObject(String name, JsonNode definition, Dynamic inherited) {
+        count();
+        var options = new JsonOptions(definition, "object [" + name + "]", MappingCompiler::invalid);
+        options.get("type");
+        if (!definition.has("properties")) options.changed().put("type", "object");
+        return object(name + ".", options, inherited);
+    }
+
+    private MappedField field(String name, JsonNode definition, boolean isSubfield) {
+        count();
+        var options = new JsonOptions(definition, "field [" + name + "]", MappingCompiler::invalid);
+        String type = options.requireText("type");
+        List<MappedField> subfields = new ArrayList<>();
+        JsonNode subfieldDefinitions = isSubfield ? null : options.get("fields");
+        if (subfieldDefinitions != null && !subfieldDefinitions.isObject()) throw options.invalid("fields", "must be an object");
+        sorted(subfieldDefinitions).forEach((key, child) -> {
+            if (key.isBlank() || key.contains(".")) throw options.error("has a subfield whose name is empty or has a dot: [" + key + "]");
+            subfields.add(field(name + "." + key, child, true));
+            options.changed().withObjectProperty("fields").set(key, subfields.getLast().definition());
+        });
+        MappedField field;
+        try {
+            field = create(new FieldSpec(name, type, options, rules, subfields));
+            field.index(JsonToken.VALUE_NULL, "", new ArrayList<>());
+        } catch (IllegalArgumentException e) {
+            throw options.error("has an invalid [format] or [null_value]: " + e.getMessage());
+        }
+        if (isSubfield && !field.copyTo().isEmpty()) throw options.error("is a subfield, and cannot have [copy_to]");
+        options.finish();
+        fields.put(name, field);
+        return field;
+    }
+
+    static MappedField create(FieldSpec spec) {
+        return switch (spec.type()) {
+            case "text" -> new MappedText(spec);
+            case "keyword" -> new MappedKeyword(spec);
+            case "long" -> new MappedWholeNumber(spec, Long.MAX_VALUE);
+            case "integer" -> new MappedWholeNumber(spec, Integer.MAX_VALUE);
+            case "short" -> new MappedWholeNumber(spec, Short.MAX_VALUE);
+            case "byte" -> new MappedWholeNumber(spec, Byte.MAX_VALUE);
+            case "double", "float" -> new MappedDecimal(spec);
+            case "scaled_float" -> new MappedScaledFloat(spec);
+            case "boolean" -> new MappedBoolean(spec);
+            case "date" -> new MappedDate(spec);
+            default -> throw invalid("No handler for type [" + spec.type() + "] declared on field [" + spec.name() + "]: the type is not supported");
+        };
+    }
+
+    private void count() {
+        if (++count > rules.maxFields()) throw tooManyFields(rules.maxFields());
+    }
+
+    private static int depth(JsonNode node) {
+        return 1 + node.valueStream().mapToInt(MappingCompiler::depth).max().orElse(0);
+    }
+
+    private static JsonOptions section(JsonOptions root, String name) {
+        return new JsonOptions(Objects.requireNonNullElse(root.get(name), Json.object()), "[" + name + "]", MappingCompiler::invalid);
+    }
+
+    private static SortedMap<String, JsonNode> sorted(@Nullable JsonNode object) {
+        SortedMap<String, JsonNode> entries = new TreeMap<>();
+        if (object != null) object.forEachEntry(entries::put);
+        return entries;
+    }
+}

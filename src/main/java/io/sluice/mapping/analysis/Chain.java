@@ -1,0 +1,65 @@
+package io.sluice.mapping.analysis;
+
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+import java.io.Reader;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.core.WhitespaceTokenizer;
+/** The steps of a custom analyzer or normalizer. */
+record Chain(List<UnaryOperator<Reader>> charFilters, Supplier<Tokenizer> tokenizer, List<Filter> filters) {
+    static final Chain WHITESPACE = new Chain(List.of(), WhitespaceTokenizer::new, List.of());
+
+    enum Kind {
+        /** Works on characters, so it also applies to the part of a word in a prefix, wildcard or fuzzy query. */
+        NORMALIZING,
+        SYNONYMS,
+        OTHER
+    }
+
+    /** @param normalize what it does to a lone term, which must stay one term */
+ record Filter(Kind kind, UnaryOperator<TokenStream> wrap, UnaryOperator<TokenStream> normalize) {}
+
+    Chain then(Filter filter) {
+        return new Chain(charFilters, tokenizer, Stream.concat(filters.stream(), Stream.of(filter)).toList());
+    }
+
+    Chain withoutSynonyms() {
+        return new Chain(charFilters, tokenizer, filters.stream().filter(filter -> filter.kind() != Kind.SYNONYMS).toList());
+    }
+
+    Analyzer toAnalyzer() {
+        return new Analyzer() {
+            @Override
+            protected Reader initReader(String field, Reader text) {
+                Reader reader = text;
+                for (UnaryOperator<Reader> charFilter : charFilters) reader = charFilter.apply(reader);
+                return reader;
+            }
+
+            @Override
+            protected Reader initReaderForNormalization(String field, Reader text) {
+                return initReader(field, text);
+            }
+
+            @Override
+            protected TokenStreamComponents createComponents(String field) {
+                Tokenizer source = tokenizer.get();
+                TokenStream stream = source;
+                for (Filter filter : filters) stream = filter.wrap().apply(stream);
+                return new TokenStreamComponents(source, stream);
+            }
+
+            @Override
+            protected TokenStream normalize(String field, TokenStream source) {
+                TokenStream stream = source;
+                for (Filter filter : filters) stream = filter.normalize().apply(stream);
+                return stream;
+            }
+        };
+    }
+}
