@@ -23,7 +23,7 @@ public final class JsonOptions {
     private final Set<String> read = new HashSet<>();
     private final ObjectNode changed = Json.object();
 
-    /** @param owner what the options belong to, for errors: "[match] query" */
+    /** Errors name the owner of the options, such as "[match] query". */
     public JsonOptions(JsonNode node, String owner, Function<String, SluiceException> failure) {
         if (!node.isObject()) throw failure.apply(owner + " must be a JSON object");
         this.node = node;

@@ -6,14 +6,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
+import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-
-import io.sluice.mapping.analysis.Analyzers;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -21,13 +19,15 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import org.jspecify.annotations.Nullable;
+
 /** The {@code _analyze} call, which shows the tokens that an analyzer makes of a text. */
 public final class AnalyzeRequest {
     private static final int MAX_TOKENS = 10_000;
 
     private AnalyzeRequest() {}
 
-    /** @param schema that of the index in the request's path, if there is one */
+    /** The schema is that of the index in the path, if there is one. */
     public static ObjectNode answer(@Nullable Schema schema, JsonNode request) {
         var options = new JsonOptions(request, "[_analyze]", SluiceException::illegalArgument);
         options.require("text");
@@ -46,7 +46,8 @@ public final class AnalyzeRequest {
 
     private static Analyzer analyzer(Schema schema, JsonOptions options) {
         Analyzers analyzers = schema.rules().analyzers();
-        if (Stream.of("tokenizer", "filter", "char_filter").anyMatch(step -> options.get(step) != null)) return analyzers.chain(options);
+        if (Stream.of("tokenizer", "filter", "char_filter").anyMatch(step -> options.get(step) != null))
+            return analyzers.chain(options);
         String normalizer = options.text("normalizer");
         if (normalizer != null) return analyzers.requireNormalizer(normalizer, SluiceException::illegalArgument);
         String name = options.text("analyzer");
@@ -56,8 +57,10 @@ public final class AnalyzeRequest {
         }
         return switch (field) {
             case MappedText text -> text.analyzer();
-            case MappedKeyword keyword -> Objects.requireNonNullElse(
-                    keyword.searchAnalyzer(false), analyzers.requireAnalyzer("keyword", SluiceException::illegalArgument));
+            case MappedKeyword keyword ->
+                Objects.requireNonNullElse(
+                        keyword.searchAnalyzer(false),
+                        analyzers.requireAnalyzer("keyword", SluiceException::illegalArgument));
             default -> throw options.error("cannot analyze " + field);
         };
     }
@@ -74,7 +77,8 @@ public final class AnalyzeRequest {
                 TypeAttribute type = stream.addAttribute(TypeAttribute.class);
                 stream.reset();
                 while (stream.incrementToken()) {
-                    if (tokens.size() == MAX_TOKENS) throw SluiceException.illegalArgument("[_analyze] shows at most " + MAX_TOKENS + " tokens");
+                    if (tokens.size() == MAX_TOKENS)
+                        throw SluiceException.illegalArgument("[_analyze] shows at most " + MAX_TOKENS + " tokens");
                     position += increment.getPositionIncrement();
                     ObjectNode token = tokens.addObject()
                             .put("token", term.toString())

@@ -1,19 +1,22 @@
 package io.sluice.mapping;
 
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 
-import java.time.DateTimeException;
-import java.time.ZoneId;
 /** A date field's {@code format}: layouts joined by {@code ||}. Any of them may parse, and the first prints. */
 record DateFormat(String pattern, List<DateLayout> layouts) {
     static final String DEFAULT = "strict_date_optional_time||epoch_millis";
     private static final int MAX_LENGTH = 1000;
 
     static DateFormat of(String pattern) {
-        if (pattern.length() > MAX_LENGTH) throw new IllegalArgumentException("a date format may have at most " + MAX_LENGTH + " characters");
-        return new DateFormat(pattern, Arrays.stream(pattern.split("\\|\\|", -1)).map(DateLayout::of).toList());
+        if (pattern.length() > MAX_LENGTH)
+            throw new IllegalArgumentException("a date format may have at most " + MAX_LENGTH + " characters");
+        return new DateFormat(
+                pattern,
+                Arrays.stream(pattern.split("\\|\\|", -1)).map(DateLayout::of).toList());
     }
 
     long parse(String text, ZoneId zone, boolean roundUp) {

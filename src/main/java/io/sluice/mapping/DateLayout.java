@@ -1,14 +1,10 @@
 package io.sluice.mapping;
 
-import java.time.Instant;
-import java.util.Locale;
-import java.util.Objects;
-import java.util.OptionalLong;
-
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -19,7 +15,11 @@ import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
+
 /** One way to write a date: a format that OpenSearch names, or a java.time pattern. */
 sealed interface DateLayout {
     /** Epoch milliseconds, or nothing if the text is not in this layout. */
@@ -63,8 +63,12 @@ sealed interface DateLayout {
         public OptionalLong parse(String text, ZoneId zone, boolean roundUp) {
             if (!NUMBER.matcher(text).matches()) return OptionalLong.empty();
             try {
-                long millis = new BigDecimal(text).movePointRight(digits).setScale(0, RoundingMode.FLOOR).longValueExact();
-                return OptionalLong.of(roundUp && digits > 0 && !text.contains(".") ? Math.addExact(millis, 999) : millis);
+                long millis = new BigDecimal(text)
+                        .movePointRight(digits)
+                        .setScale(0, RoundingMode.FLOOR)
+                        .longValueExact();
+                return OptionalLong.of(
+                        roundUp && digits > 0 && !text.contains(".") ? Math.addExact(millis, 999) : millis);
             } catch (ArithmeticException outOfRange) {
                 return OptionalLong.empty();
             }
@@ -86,28 +90,56 @@ sealed interface DateLayout {
         }
 
         static Calendar withFraction(String zonePattern) {
-            var parser = new DateTimeFormatterBuilder().appendPattern(SECONDS)
-                    .optionalStart().appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true).optionalEnd()
+            var parser = new DateTimeFormatterBuilder()
+                    .appendPattern(SECONDS)
+                    .optionalStart()
+                    .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+                    .optionalEnd()
                     .appendPattern(zonePattern);
-            return new Calendar(strict(parser), of(SECONDS + ".SSS" + zonePattern).printer());
+            return new Calendar(
+                    strict(parser), of(SECONDS + ".SSS" + zonePattern).printer());
         }
 
         static Calendar optionalTime(boolean padded) {
             int width = padded ? 2 : 1;
             var parser = new DateTimeFormatterBuilder()
-                    .appendValue(ChronoField.YEAR, padded ? 4 : 1, padded ? 4 : 9, padded ? SignStyle.EXCEEDS_PAD : SignStyle.NORMAL)
-                    .optionalStart().appendLiteral('-').appendValue(ChronoField.MONTH_OF_YEAR, width, 2, SignStyle.NOT_NEGATIVE)
-                    .optionalStart().appendLiteral('-').appendValue(ChronoField.DAY_OF_MONTH, width, 2, SignStyle.NOT_NEGATIVE)
-                    .optionalEnd().optionalEnd()
-                    .optionalStart().appendLiteral('T')
-                    .optionalStart().appendValue(ChronoField.HOUR_OF_DAY, width, 2, SignStyle.NOT_NEGATIVE)
-                    .optionalStart().appendLiteral(':').appendValue(ChronoField.MINUTE_OF_HOUR, width, 2, SignStyle.NOT_NEGATIVE)
-                    .optionalStart().appendLiteral(':').appendValue(ChronoField.SECOND_OF_MINUTE, width, 2, SignStyle.NOT_NEGATIVE)
-                    .optionalStart().appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true).optionalEnd()
-                    .optionalStart().appendLiteral(',').appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, false).optionalEnd()
-                    .optionalEnd().optionalEnd()
-                    .optionalStart().appendZoneOrOffsetId().optionalEnd()
-                    .optionalStart().appendOffset("+HHmm", "Z");
+                    .appendValue(
+                            ChronoField.YEAR,
+                            padded ? 4 : 1,
+                            padded ? 4 : 9,
+                            padded ? SignStyle.EXCEEDS_PAD : SignStyle.NORMAL)
+                    .optionalStart()
+                    .appendLiteral('-')
+                    .appendValue(ChronoField.MONTH_OF_YEAR, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalStart()
+                    .appendLiteral('-')
+                    .appendValue(ChronoField.DAY_OF_MONTH, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalEnd()
+                    .optionalEnd()
+                    .optionalStart()
+                    .appendLiteral('T')
+                    .optionalStart()
+                    .appendValue(ChronoField.HOUR_OF_DAY, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalStart()
+                    .appendLiteral(':')
+                    .appendValue(ChronoField.MINUTE_OF_HOUR, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalStart()
+                    .appendLiteral(':')
+                    .appendValue(ChronoField.SECOND_OF_MINUTE, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalStart()
+                    .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+                    .optionalEnd()
+                    .optionalStart()
+                    .appendLiteral(',')
+                    .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, false)
+                    .optionalEnd()
+                    .optionalEnd()
+                    .optionalEnd()
+                    .optionalStart()
+                    .appendZoneOrOffsetId()
+                    .optionalEnd()
+                    .optionalStart()
+                    .appendOffset("+HHmm", "Z");
             return new Calendar(strict(parser), withFraction("XXX").printer());
         }
 
@@ -119,7 +151,8 @@ sealed interface DateLayout {
         public OptionalLong parse(String text, ZoneId zone, boolean roundUp) {
             var position = new ParsePosition(0);
             // Unlike parse, parseObject reports a mismatch without an exception, and mismatches are routine here.
-            if (!(parser.toFormat().parseObject(text, position) instanceof TemporalAccessor fields) || position.getIndex() < text.length()) {
+            if (!(parser.toFormat().parseObject(text, position) instanceof TemporalAccessor fields)
+                    || position.getIndex() < text.length()) {
                 return OptionalLong.empty();
             }
             try {
@@ -129,7 +162,8 @@ sealed interface DateLayout {
                         get(fields, ChronoField.MINUTE_OF_HOUR, roundUp ? 59 : 0),
                         get(fields, ChronoField.SECOND_OF_MINUTE, roundUp ? 59 : 0),
                         get(fields, ChronoField.NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
-                return OptionalLong.of(date(fields).atTime(time).atZone(written).toInstant().toEpochMilli());
+                return OptionalLong.of(
+                        date(fields).atTime(time).atZone(written).toInstant().toEpochMilli());
             } catch (DateTimeException | ArithmeticException noSuchDate) {
                 return OptionalLong.empty();
             }
@@ -144,8 +178,10 @@ sealed interface DateLayout {
             LocalDate whole = fields.query(TemporalQueries.localDate());
             if (whole != null) return whole;
             int year = get(fields, ChronoField.YEAR, get(fields, ChronoField.YEAR_OF_ERA, 1970));
-            if (fields.isSupported(ChronoField.DAY_OF_YEAR)) return LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
-            return LocalDate.of(year, get(fields, ChronoField.MONTH_OF_YEAR, 1), get(fields, ChronoField.DAY_OF_MONTH, 1));
+            if (fields.isSupported(ChronoField.DAY_OF_YEAR))
+                return LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
+            return LocalDate.of(
+                    year, get(fields, ChronoField.MONTH_OF_YEAR, 1), get(fields, ChronoField.DAY_OF_MONTH, 1));
         }
 
         private static int get(TemporalAccessor fields, ChronoField field, int fallback) {

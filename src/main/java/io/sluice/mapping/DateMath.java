@@ -1,15 +1,15 @@
 package io.sluice.mapping;
 
-import java.time.Instant;
-import java.util.function.LongSupplier;
-
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /** Evaluates dates such as {@code now-1d/d} and {@code 2027-01-05||+1M}. */
 record DateMath(DateFormat format, ZoneId zone) {
     private static final Pattern STEP = Pattern.compile("(/|[+-]\\d{0,9})([yMwdhHms])");
@@ -27,7 +27,8 @@ record DateMath(DateFormat format, ZoneId zone) {
             ZonedDateTime time = Instant.ofEpochMilli(millis).atZone(zone);
             Matcher step = STEP.matcher(math);
             for (int at = 0; at < math.length(); at = step.end()) {
-                if (!step.region(at, math.length()).lookingAt()) throw new IllegalArgumentException("invalid date math [" + math + "]");
+                if (!step.region(at, math.length()).lookingAt())
+                    throw new IllegalArgumentException("invalid date math [" + math + "]");
                 String operation = step.group(1);
                 ChronoUnit unit = unit(step.group(2));
                 if (operation.equals("/")) {

@@ -1,22 +1,22 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
+import io.sluice.mapping.MappedObject.Dynamic;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
-import io.sluice.mapping.MappedObject.Dynamic;
-import org.apache.lucene.index.IndexableField;
 /** Turns a document's source into Lucene fields in one streaming pass. What the index writer would refuse is a 400. */
 public final class DocumentParser {
     /** The most Lucene fields that one document may make. */
@@ -29,32 +29,40 @@ public final class DocumentParser {
     private final JsonParser json;
     private final List<IndexableField> fields = new ArrayList<>(48);
     private final Map<String, JsonNode> additions = new LinkedHashMap<>();
+    private final boolean lenient;
     private boolean copying;
 
-    private DocumentParser(Schema schema, String id, JsonParser json) {
+    private DocumentParser(Schema schema, String id, JsonParser json, boolean lenient) {
+        this.lenient = lenient;
         this.schema = schema;
         this.id = id;
         this.json = json;
     }
 
     public static ParsedDocument parse(Schema schema, String id, byte[] source) {
-        DocumentParser pass = read(schema, id, source);
+        DocumentParser pass = read(schema, id, source, false);
         if (pass.additions.isEmpty()) return new ParsedDocument.Fields(pass.fields);
         ObjectNode addition = Json.object();
         addition.putObject("properties").setAll(pass.additions);
         // A document that its own additions would not accept must leave the mapping alone.
-        read(schema.mergeDynamic(addition), id, source);
+        read(schema.mergeDynamic(addition), id, source, false);
         return new ParsedDocument.NeedsMapping(addition);
     }
 
-    private static DocumentParser read(Schema schema, String id, byte[] source) {
+    /** For a source that an older schema accepted, as in a log: it leaves out whatever this schema would refuse. */
+    public static List<IndexableField> parseLenient(Schema schema, String id, byte[] source) {
+        return read(schema, id, source, true).fields;
+    }
+
+    private static DocumentParser read(Schema schema, String id, byte[] source, boolean lenient) {
         try (JsonParser json = Json.MAPPER.getFactory().createParser(source)) {
             if (!(json instanceof UTF8StreamJsonParser) || json.nextToken() != JsonToken.START_OBJECT) {
                 throw MappingCompiler.invalid("failed to parse: a document must be a JSON object in UTF-8");
             }
-            var pass = new DocumentParser(schema, id, json);
+            var pass = new DocumentParser(schema, id, json, lenient);
             pass.object(schema.root());
-            if (json.nextToken() != null) throw MappingCompiler.invalid("failed to parse: there is text after the document");
+            if (json.nextToken() != null)
+                throw MappingCompiler.invalid("failed to parse: there is text after the document");
             return pass;
         } catch (IOException e) {
             String cause = e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
@@ -69,7 +77,11 @@ public final class DocumentParser {
         }
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             json.nextToken();
-            property(object, name);
+            try {
+                property(object, name);
+            } catch (SluiceException e) {
+                refuse(e);
+            }
         }
     }
 
@@ -92,8 +104,9 @@ public final class DocumentParser {
         MappedObject object = switch (parent.children().get(head)) {
             case null -> acceptsNew(parent, head) ? newObject(parent, head) : null;
             case MappedObject known -> known;
-            case MappedField field -> throw MappingCompiler.invalid(
-                    "Could not add [" + parent.prefix() + name + "]: " + field + " is not an object");
+            case MappedField field ->
+                throw MappingCompiler.invalid(
+                        "Could not add [" + parent.prefix() + name + "]: " + field + " is not an object");
         };
         if (object != null && object.enabled()) property(object, name.substring(dot + 1));
         else json.skipChildren();
@@ -102,7 +115,13 @@ public final class DocumentParser {
     private void value(@Nullable Mapped mapped, MappedObject parent, String name) throws IOException {
         JsonToken token = json.currentToken();
         if (token == JsonToken.START_ARRAY) {
-            while (json.nextToken() != JsonToken.END_ARRAY) value(mapped, parent, name);
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                try {
+                    value(mapped, parent, name);
+                } catch (SluiceException e) {
+                    refuse(e);
+                }
+            }
         } else if (mapped instanceof MappedField field) {
             field(field, token);
         } else if (token == JsonToken.START_OBJECT) {
@@ -124,30 +143,49 @@ public final class DocumentParser {
         for (MappedField subfield : field.subfields()) index(subfield, token, text);
         if (copying || field.copyTo().isEmpty()) return;
         copying = true;
-        for (String target : field.copyTo()) property(schema.root(), target);
+        for (String target : field.copyTo()) {
+            try {
+                property(schema.root(), target);
+            } catch (SluiceException e) {
+                refuse(e);
+            }
+        }
         copying = false;
     }
 
-    private void index(MappedField field, JsonToken token, String text) {
+    private void index(MappedField field, JsonToken token, String text) throws IOException {
         try {
+            if (fields.size() >= MAX_VALUES)
+                throw MappingCompiler.invalid("a document may index at most " + MAX_VALUES + " values");
             field.index(token, text, fields);
         } catch (IllegalArgumentException e) {
-            if (!field.ignoresMalformed()) throw malformed(field, text, String.valueOf(e.getMessage()));
+            if (!field.ignoresMalformed()) refuse(malformed(field, text, String.valueOf(e.getMessage())));
+        } catch (SluiceException e) {
+            refuse(e);
         }
-        if (fields.size() > MAX_VALUES) throw MappingCompiler.invalid("a document may index at most " + MAX_VALUES + " values");
+    }
+
+    /** Refuses the document, or in a lenient pass only the current value. */
+    private void refuse(SluiceException reason) throws IOException {
+        if (!lenient) throw reason;
+        json.skipChildren();
     }
 
     /** Whether an unknown child is to be mapped. If it is to be ignored, its value is skipped. */
     private boolean acceptsNew(MappedObject parent, String name) throws IOException {
         String prefix = parent.prefix();
         if (prefix.isEmpty() && Schema.isReserved(name)) {
-            throw MappingCompiler.invalid("Field [" + name + "] is a metadata field and cannot be added inside a document."
-                    + " Use the index API request parameters.");
+            throw MappingCompiler.invalid(
+                    "Field [" + name + "] is a metadata field and cannot be added inside a document."
+                            + " Use the index API request parameters.");
         }
         if (parent.dynamic() == Dynamic.STRICT) {
             String within = prefix.isEmpty() ? "_doc" : prefix.substring(0, prefix.length() - 1);
-            throw new SluiceException(400, "strict_dynamic_mapping_exception",
-                    "mapping set to strict, dynamic introduction of [" + name + "] within [" + within + "] is not allowed");
+            throw new SluiceException(
+                    400,
+                    "strict_dynamic_mapping_exception",
+                    "mapping set to strict, dynamic introduction of [" + name + "] within [" + within
+                            + "] is not allowed");
         }
         if (parent.dynamic() == Dynamic.FALSE) json.skipChildren();
         return parent.dynamic() == Dynamic.TRUE;
@@ -156,7 +194,8 @@ public final class DocumentParser {
     private MappedObject newObject(MappedObject parent, String name) {
         String prefix = parent.prefix() + name + ".";
         int maxDepth = schema.rules().maxDepth();
-        if (prefix.chars().filter(character -> character == '.').count() >= maxDepth) throw MappingMerger.tooDeep(maxDepth, prefix);
+        if (prefix.chars().filter(character -> character == '.').count() >= maxDepth)
+            throw MappingMerger.tooDeep(maxDepth, prefix);
         ObjectNode definition = DynamicFields.typed("object");
         add(parent.prefix() + name, definition);
         return new MappedObject(prefix, Dynamic.TRUE, true, Map.of(), definition);
@@ -164,12 +203,13 @@ public final class DocumentParser {
 
     private void add(String name, ObjectNode definition) {
         additions.putIfAbsent(name, definition);
-        if (additions.size() > schema.rules().maxFields()) throw MappingCompiler.tooManyFields(schema.rules().maxFields());
+        if (additions.size() > schema.rules().maxFields())
+            throw MappingCompiler.tooManyFields(schema.rules().maxFields());
     }
 
     private SluiceException malformed(MappedField field, String value, String cause) {
-        return MappingCompiler.invalid("failed to parse " + field + " in document with id '" + id + "'. Preview of field's value: '"
-                + preview(value) + "': " + preview(cause));
+        return MappingCompiler.invalid("failed to parse " + field + " in document with id '" + id
+                + "'. Preview of field's value: '" + preview(value) + "': " + preview(cause));
     }
 
     private static String preview(String text) {

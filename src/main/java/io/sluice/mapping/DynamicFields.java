@@ -1,11 +1,11 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
-
-import com.fasterxml.jackson.core.JsonToken;
 import java.time.ZoneOffset;
 import java.util.regex.Pattern;
+
 /** The mapping that a new field gets from its first value, by OpenSearch's rules. */
 final class DynamicFields {
     private static final DateFormat ISO = DateFormat.of("strict_date_optional_time");
@@ -30,10 +30,12 @@ final class DynamicFields {
 
     private static ObjectNode ofString(String text, ObjectNode rootMapping) {
         if (DECIMAL.matcher(text).matches()) {
-            if (rootMapping.path("numeric_detection").asBoolean(false)) return typed(WHOLE.matcher(text).matches() ? "long" : "float");
+            if (rootMapping.path("numeric_detection").asBoolean(false))
+                return typed(WHOLE.matcher(text).matches() ? "long" : "float");
         } else if (rootMapping.path("date_detection").asBoolean(true)) {
             if (ISO.tryParse(text, ZoneOffset.UTC, false).isPresent()) return typed("date");
-            if (SLASHED.tryParse(text, ZoneOffset.UTC, false).isPresent()) return typed("date").put("format", SLASHED.pattern());
+            if (SLASHED.tryParse(text, ZoneOffset.UTC, false).isPresent())
+                return typed("date").put("format", SLASHED.pattern());
         }
         ObjectNode definition = typed("text");
         definition.putObject("fields").set("keyword", typed("keyword").put("ignore_above", 256));

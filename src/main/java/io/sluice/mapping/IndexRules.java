@@ -5,13 +5,19 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
+import io.sluice.mapping.analysis.Analyzers;
 import java.util.List;
 import java.util.Objects;
 
-import io.sluice.mapping.analysis.Analyzers;
 /** The index settings that bear on mappings and queries. */
-public record IndexRules(Analyzers analyzers, int maxFields, int maxDepth, boolean coerce, boolean ignoreMalformed,
-        int maxTerms, List<String> defaultFields) {
+public record IndexRules(
+        Analyzers analyzers,
+        int maxFields,
+        int maxDepth,
+        boolean coerce,
+        boolean ignoreMalformed,
+        int maxTerms,
+        List<String> defaultFields) {
 
     static IndexRules of(ObjectNode settings) {
         JsonOptions index = group(settings, "");

@@ -1,13 +1,13 @@
 package io.sluice.mapping;
 
 import java.io.IOException;
-
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+
 /**
  * A text field's analyzer as the index writer uses it. Some legal chains make offsets go backward or start before the
  * first position, and the writer would refuse such a document half-way through. Offsets are never indexed, so they are

@@ -1,13 +1,11 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import io.sluice.common.SluiceException;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.node.LongNode;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.StringField;
@@ -16,6 +14,8 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
+
 /** True or false: a term, so that it scores as in OpenSearch, and 1 or 0 in doc values. It has no points. */
 final class MappedBoolean extends MappedField {
     private final boolean hasDocValues;
@@ -57,7 +57,8 @@ final class MappedBoolean extends MappedField {
 
     @Override
     public ValueFormat format(@Nullable String pattern, @Nullable String timeZone) {
-        if (pattern != null || timeZone != null) throw SluiceException.illegalArgument(this + " does not support custom formats or time zones");
+        if (pattern != null || timeZone != null)
+            throw SluiceException.illegalArgument(this + " does not support custom formats or time zones");
         return new ValueFormat() {
             @Override
             public JsonNode sortValue(long docValue) {

@@ -1,20 +1,20 @@
 package io.sluice.mapping;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
 /** An instant, kept as epoch milliseconds. */
 final class MappedDate extends MappedNumber {
     private final DateFormat format;
@@ -88,7 +88,9 @@ final class MappedDate extends MappedNumber {
 
     private DateMath dates(@Nullable String pattern, @Nullable String timeZone) {
         try {
-            return new DateMath(pattern == null ? format : DateFormat.of(pattern), timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone));
+            return new DateMath(
+                    pattern == null ? format : DateFormat.of(pattern),
+                    timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone));
         } catch (DateTimeException e) {
             throw new IllegalArgumentException("unknown time zone [" + timeZone + "]", e);
         }

@@ -1,15 +1,15 @@
 package io.sluice.mapping;
 
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.FloatNode;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
 /** A double, or a float, which is kept as the double that equals it. */
 final class MappedDecimal extends MappedNumber {
     private final boolean single;
@@ -55,7 +55,10 @@ final class MappedDecimal extends MappedNumber {
 
     @Override
     public ValueFormat format(@Nullable String pattern, @Nullable String timeZone) {
-        return new NumberFormat(this, pattern, timeZone,
+        return new NumberFormat(
+                this,
+                pattern,
+                timeZone,
                 docValue -> single ? FloatNode.valueOf((float) decode(docValue)) : DoubleNode.valueOf(decode(docValue)),
                 this::encode);
     }

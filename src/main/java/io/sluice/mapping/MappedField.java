@@ -1,14 +1,12 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-
-import com.fasterxml.jackson.core.JsonToken;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexableField;
@@ -17,6 +15,8 @@ import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One field: how its values are indexed, and so how they are found. Immutable. Indexing and the query methods throw
  * {@link IllegalArgumentException} for a value that does not fit, and the caller decides what the client is told.
@@ -83,9 +83,11 @@ public abstract non-sealed class MappedField implements Mapped {
     /** The kind of doc values, or a 400 that says why the field cannot be sorted or aggregated. */
     public final DocValues requireDocValues() {
         if (docValues() != DocValues.NONE) return docValues();
-        throw SluiceException.illegalArgument(type.equals("text")
-                ? "Text fields are not optimised for sorting and aggregations. Use a keyword field instead of [" + name + "]"
-                : "Can't sort or aggregate on [" + name + "] because it has no doc values");
+        throw SluiceException.illegalArgument(
+                type.equals("text")
+                        ? "Text fields are not optimised for sorting and aggregations. Use a keyword field instead of ["
+                                + name + "]"
+                        : "Can't sort or aggregate on [" + name + "] because it has no doc values");
     }
 
     public double decode(long docValue) {
@@ -146,6 +148,7 @@ public abstract non-sealed class MappedField implements Mapped {
     }
 
     final void requireSearchable() {
-        if (!searchable()) throw new IllegalArgumentException("Cannot search on field [" + name + "] since it is not indexed");
+        if (!searchable())
+            throw new IllegalArgumentException("Cannot search on field [" + name + "] since it is not indexed");
     }
 }

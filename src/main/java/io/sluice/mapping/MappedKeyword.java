@@ -1,11 +1,9 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.common.JsonOptions;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-
-import com.fasterxml.jackson.core.JsonToken;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.KeywordField;
@@ -17,6 +15,8 @@ import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
 /** A string that is one term. */
 final class MappedKeyword extends MappedTerms {
     private final boolean hasDocValues;

@@ -1,9 +1,8 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.core.JsonToken;
 import java.util.List;
 import java.util.stream.LongStream;
-
-import com.fasterxml.jackson.core.JsonToken;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.document.LongPoint;
@@ -12,6 +11,7 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
+
 /**
  * A field whose values are kept as longs in the values' order, the same long in its points and its doc values. One
  * encoding means one kind of range query, sort and aggregation for every number and date.
@@ -39,14 +39,16 @@ abstract class MappedNumber extends MappedField {
     }
 
     final void add(long value, List<IndexableField> out) {
-        if (indexed) out.add(hasDocValues ? new LongField(name(), value, Field.Store.NO) : new LongPoint(name(), value));
+        if (indexed)
+            out.add(hasDocValues ? new LongField(name(), value, Field.Store.NO) : new LongPoint(name(), value));
         else if (hasDocValues) out.add(new SortedNumericDocValuesField(name(), value));
     }
 
     /** Whether there is a number to index. Coercion takes a string for a number, and an empty one for null. */
     static boolean holdsNumber(JsonToken token, String text, boolean coerce) {
         if (token.isNumeric()) return true;
-        if (token != JsonToken.VALUE_STRING || !coerce) throw new IllegalArgumentException("the value is not a JSON number");
+        if (token != JsonToken.VALUE_STRING || !coerce)
+            throw new IllegalArgumentException("the value is not a JSON number");
         return !text.isEmpty();
     }
 
@@ -58,11 +60,14 @@ abstract class MappedNumber extends MappedField {
 
     final Query between(long from, boolean includeFrom, long to, boolean includeTo) {
         requireSearchable();
-        if ((!includeFrom && from == Long.MAX_VALUE) || (!includeTo && to == Long.MIN_VALUE)) return MatchNoDocsQuery.INSTANCE;
+        if ((!includeFrom && from == Long.MAX_VALUE) || (!includeTo && to == Long.MIN_VALUE))
+            return MatchNoDocsQuery.INSTANCE;
         long least = includeFrom ? from : from + 1;
         long most = includeTo ? to : to - 1;
         if (least > most) return MatchNoDocsQuery.INSTANCE;
-        return either(LongPoint.newRangeQuery(name(), least, most), SortedNumericDocValuesField.newSlowRangeQuery(name(), least, most));
+        return either(
+                LongPoint.newRangeQuery(name(), least, most),
+                SortedNumericDocValuesField.newSlowRangeQuery(name(), least, most));
     }
 
     final Query anyOf(LongStream values) {

@@ -9,7 +9,8 @@ import java.util.Map;
  * @param prefix what its children's full names start with; empty for the document itself
  * @param dynamic what an unknown child does, inherited unless the object says otherwise
  */
-record MappedObject(String prefix, Dynamic dynamic, boolean enabled, Map<String, Mapped> children, ObjectNode definition)
+record MappedObject(
+        String prefix, Dynamic dynamic, boolean enabled, Map<String, Mapped> children, ObjectNode definition)
         implements Mapped {
     enum Dynamic {
         TRUE,

@@ -1,14 +1,14 @@
 package io.sluice.mapping;
 
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
 /** A decimal kept as a whole number of steps, such as a price in cents. */
 final class MappedScaledFloat extends MappedNumber {
     private final double factor;
@@ -57,7 +57,8 @@ final class MappedScaledFloat extends MappedNumber {
 
     @Override
     public ValueFormat format(@Nullable String pattern, @Nullable String timeZone) {
-        return new NumberFormat(this, pattern, timeZone, docValue -> DoubleNode.valueOf(decode(docValue)), this::encode);
+        return new NumberFormat(
+                this, pattern, timeZone, docValue -> DoubleNode.valueOf(decode(docValue)), this::encode);
     }
 
     private long encode(String text) {
@@ -66,6 +67,8 @@ final class MappedScaledFloat extends MappedNumber {
 
     /** In decimal, since 79.99 * 100 in binary is just under 7999 and would move the bound. */
     private double scale(String text) {
-        return BigDecimal.valueOf(parseFinite(text)).multiply(BigDecimal.valueOf(factor)).doubleValue();
+        return BigDecimal.valueOf(parseFinite(text))
+                .multiply(BigDecimal.valueOf(factor))
+                .doubleValue();
     }
 }

@@ -3,8 +3,6 @@ package io.sluice.mapping;
 import io.sluice.common.SluiceException;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.search.MultiTermQuery;
@@ -12,6 +10,8 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
 /** A field of strings, which also answers prefix, wildcard and fuzzy queries. */
 public abstract class MappedTerms extends MappedField {
     /** Lucene builds an automaton for a range's bounds, and refuses to run a longer one. */
@@ -41,12 +41,19 @@ public abstract class MappedTerms extends MappedField {
 
     @Override
     public final Query termsQuery(List<String> values, LongSupplier nowMillis) {
-        return new TermInSetQuery(rewriteMethod(), name(), values.stream().map(this::term).toList());
+        return new TermInSetQuery(
+                rewriteMethod(), name(), values.stream().map(this::term).toList());
     }
 
     @Override
     public final Query rangeQuery(Bounds bounds, LongSupplier nowMillis) {
-        return new TermRangeQuery(name(), bound(bounds.from()), bound(bounds.to()), bounds.includeFrom(), bounds.includeTo(), rewriteMethod());
+        return new TermRangeQuery(
+                name(),
+                bound(bounds.from()),
+                bound(bounds.to()),
+                bounds.includeFrom(),
+                bounds.includeTo(),
+                rewriteMethod());
     }
 
     private @Nullable BytesRef bound(@Nullable String value) {

@@ -1,13 +1,12 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.common.JsonOptions;
+import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongSupplier;
-
-import com.fasterxml.jackson.core.JsonToken;
-import io.sluice.mapping.analysis.Analyzers;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.StopwordAnalyzerBase;
 import org.apache.lucene.analysis.TokenStream;
@@ -19,10 +18,11 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
+
 /** A string that an analyzer splits into terms. */
 final class MappedText extends MappedTerms {
-/** The default gap between the values of an array, so that no phrase spans two. */
-static final int POSITION_GAP = 100;
+    /** The default gap between the values of an array, so that no phrase spans two. */
+    static final int POSITION_GAP = 100;
 
     /** With {@link DocumentParser#MAX_VALUES}, this keeps positions inside an int. */
     private static final int MAX_POSITION_GAP = 10_000;
@@ -51,14 +51,17 @@ static final int POSITION_GAP = 100;
         String searchName = options.text("search_analyzer", defaultSearch ? "default_search" : indexName);
         analyzer = analyzers.requireAnalyzer(indexName, MappingCompiler::invalid);
         searchAnalyzer = analyzers.requireAnalyzer(searchName, MappingCompiler::invalid);
-        phraseAnalyzer = analyzers.requireAnalyzer(options.text("search_quote_analyzer", searchName), MappingCompiler::invalid);
-        indexingAnalyzer = new IndexingAnalyzer(analyzer, options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP));
+        phraseAnalyzer =
+                analyzers.requireAnalyzer(options.text("search_quote_analyzer", searchName), MappingCompiler::invalid);
+        indexingAnalyzer = new IndexingAnalyzer(
+                analyzer, options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP));
         luceneType.setOmitNorms(!options.flag("norms", true));
-        luceneType.setIndexOptions(switch (options.choice("index_options", Postings.POSITIONS)) {
-            case DOCS -> IndexOptions.DOCS;
-            case FREQS -> IndexOptions.DOCS_AND_FREQS;
-            case POSITIONS, OFFSETS -> IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
-        });
+        luceneType.setIndexOptions(
+                switch (options.choice("index_options", Postings.POSITIONS)) {
+                    case DOCS -> IndexOptions.DOCS;
+                    case FREQS -> IndexOptions.DOCS_AND_FREQS;
+                    case POSITIONS, OFFSETS -> IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
+                });
         luceneType.freeze();
         options.onlyDefault("term_vector", "no");
         options.onlyDefault("fielddata", "false");

@@ -1,15 +1,15 @@
 package io.sluice.mapping;
 
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.LongNode;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
 /** A long, integer, short or byte. */
 final class MappedWholeNumber extends MappedNumber {
     private static final int MAX_DIGITS = 400;
@@ -44,7 +44,8 @@ final class MappedWholeNumber extends MappedNumber {
 
     @Override
     public Query termsQuery(List<String> values, LongSupplier nowMillis) {
-        return anyOf(values.stream().filter(MappedWholeNumber::isWhole).mapToLong(value -> round(value, RoundingMode.DOWN)));
+        return anyOf(
+                values.stream().filter(MappedWholeNumber::isWhole).mapToLong(value -> round(value, RoundingMode.DOWN)));
     }
 
     @Override
@@ -52,7 +53,9 @@ final class MappedWholeNumber extends MappedNumber {
         String from = bounds.from();
         String to = bounds.to();
         return between(
-                from == null ? Long.MIN_VALUE : round(from, bounds.includeFrom() ? RoundingMode.CEILING : RoundingMode.FLOOR),
+                from == null
+                        ? Long.MIN_VALUE
+                        : round(from, bounds.includeFrom() ? RoundingMode.CEILING : RoundingMode.FLOOR),
                 from == null || bounds.includeFrom(),
                 to == null ? Long.MAX_VALUE : round(to, bounds.includeTo() ? RoundingMode.FLOOR : RoundingMode.CEILING),
                 to == null || bounds.includeTo());

@@ -1,10 +1,12 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
+import io.sluice.mapping.MappedObject.Dynamic;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,13 +19,23 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-import com.fasterxml.jackson.core.JsonToken;
-import io.sluice.mapping.MappedObject.Dynamic;
 /** Checks a mapping whose dotted names are already expanded, and builds its objects and fields. Used once. */
 final class MappingCompiler {
     /** Names that the engine or OpenSearch's API gives a meaning to. */
-    static final Set<String> RESERVED = Set.of("_id", "_routing", "_source", "_version", "_seq_no", "_primary_term", "_index",
-            "_ignored", "_nested_path", "_doc_count", "_data_stream_timestamp", MappedField.FIELD_NAMES);
+    static final Set<String> RESERVED = Set.of(
+            "_id",
+            "_routing",
+            "_source",
+            "_version",
+            "_seq_no",
+            "_primary_term",
+            "_index",
+            "_header",
+            "_ignored",
+            "_nested_path",
+            "_doc_count",
+            "_data_stream_timestamp",
+            MappedField.FIELD_NAMES);
 
     private final IndexRules rules;
     private final Map<String, MappedField> fields = new LinkedHashMap<>();
@@ -50,7 +62,8 @@ final class MappingCompiler {
         var options = new JsonOptions(mapping, "the root of the mapping", MappingCompiler::invalid);
         JsonNode meta = options.get("_meta");
         if (meta != null && !meta.isObject()) throw options.invalid("_meta", "must be an object");
-        if (meta != null && depth(meta) > Json.MAX_NESTING / 2) throw options.error("has a [_meta] that nests too deeply");
+        if (meta != null && depth(meta) > Json.MAX_NESTING / 2)
+            throw options.error("has a [_meta] that nests too deeply");
         if (meta != null) options.changed().set("_meta", meta);
         JsonOptions routing = section(options, "_routing");
         if (routing.flag("required", false)) options.changed().set("_routing", routing.changed());
@@ -72,11 +85,14 @@ final class MappingCompiler {
     private MappedObject object(String prefix, JsonOptions options, Dynamic inherited) {
         ObjectNode definition = options.changed();
         Dynamic dynamic = options.choice("dynamic", inherited);
-        if (options.get("dynamic") != null) definition.put("dynamic", dynamic.name().toLowerCase(Locale.ROOT));
+        if (options.get("dynamic") != null)
+            definition.put("dynamic", dynamic.name().toLowerCase(Locale.ROOT));
         boolean enabled = options.flag("enabled", true);
         Map<String, Mapped> children = new HashMap<>();
         sorted(options.get("properties")).forEach((name, child) -> {
-            Mapped mapped = MappingMerger.isObject(child) ? childObject(prefix + name, child, dynamic) : field(prefix + name, child, false);
+            Mapped mapped = MappingMerger.isObject(child)
+                    ? childObject(prefix + name, child, dynamic)
+                    : field(prefix + name, child, false);
             children.put(name, mapped);
             definition.withObjectProperty("properties").set(name, mapped.definition());
         });
@@ -98,11 +114,15 @@ final class MappingCompiler {
         String type = options.requireText("type");
         List<MappedField> subfields = new ArrayList<>();
         JsonNode subfieldDefinitions = isSubfield ? null : options.get("fields");
-        if (subfieldDefinitions != null && !subfieldDefinitions.isObject()) throw options.invalid("fields", "must be an object");
+        if (subfieldDefinitions != null && !subfieldDefinitions.isObject())
+            throw options.invalid("fields", "must be an object");
         sorted(subfieldDefinitions).forEach((key, child) -> {
-            if (key.isBlank() || key.contains(".")) throw options.error("has a subfield whose name is empty or has a dot: [" + key + "]");
+            if (key.isBlank() || key.contains("."))
+                throw options.error("has a subfield whose name is empty or has a dot: [" + key + "]");
             subfields.add(field(name + "." + key, child, true));
-            options.changed().withObjectProperty("fields").set(key, subfields.getLast().definition());
+            options.changed()
+                    .withObjectProperty("fields")
+                    .set(key, subfields.getLast().definition());
         });
         MappedField field;
         try {
@@ -129,7 +149,9 @@ final class MappingCompiler {
             case "scaled_float" -> new MappedScaledFloat(spec);
             case "boolean" -> new MappedBoolean(spec);
             case "date" -> new MappedDate(spec);
-            default -> throw invalid("No handler for type [" + spec.type() + "] declared on field [" + spec.name() + "]: the type is not supported");
+            default ->
+                throw invalid("No handler for type [" + spec.type() + "] declared on field [" + spec.name()
+                        + "]: the type is not supported");
         };
     }
 
@@ -142,7 +164,8 @@ final class MappingCompiler {
     }
 
     private static JsonOptions section(JsonOptions root, String name) {
-        return new JsonOptions(Objects.requireNonNullElse(root.get(name), Json.object()), "[" + name + "]", MappingCompiler::invalid);
+        return new JsonOptions(
+                Objects.requireNonNullElse(root.get(name), Json.object()), "[" + name + "]", MappingCompiler::invalid);
     }
 
     private static SortedMap<String, JsonNode> sorted(@Nullable JsonNode object) {

@@ -16,8 +16,17 @@ import org.jspecify.annotations.Nullable;
  */
 record MappingMerger(int maxDepth, boolean keepExisting) {
     /** The parameters that do not change how a value, once accepted, is indexed. */
-    private static final Set<String> UPDATABLE = Set.of("fields", "copy_to", "meta", "ignore_above", "ignore_malformed",
-            "coerce", "search_analyzer", "search_quote_analyzer", "eager_global_ordinals", "use_similarity");
+    private static final Set<String> UPDATABLE = Set.of(
+            "fields",
+            "copy_to",
+            "meta",
+            "ignore_above",
+            "ignore_malformed",
+            "coerce",
+            "search_analyzer",
+            "search_quote_analyzer",
+            "eager_global_ordinals",
+            "use_similarity");
 
     ObjectNode merge(ObjectNode current, ObjectNode addition) {
         ObjectNode merged = current.deepCopy();
@@ -32,7 +41,9 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
     static void requireCompatible(Mapped before, @Nullable Mapped after, String name) {
         if (before instanceof MappedObject object && after instanceof MappedObject next) {
             if (object.enabled() != next.enabled()) throw conflict(name, "enabled", object.enabled(), next.enabled());
-            object.children().forEach((key, child) -> requireCompatible(child, next.children().get(key), object.prefix() + key));
+            object.children()
+                    .forEach((key, child) ->
+                            requireCompatible(child, next.children().get(key), object.prefix() + key));
         } else if (before instanceof MappedField field && after instanceof MappedField next) {
             for (Mapped side : List.of(before, after)) {
                 side.definition().forEachEntry((parameter, _) -> {
@@ -42,7 +53,8 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
                 });
             }
             for (MappedField subfield : field.subfields()) {
-                next.subfields().stream().filter(other -> other.name().equals(subfield.name()))
+                next.subfields().stream()
+                        .filter(other -> other.name().equals(subfield.name()))
                         .forEach(other -> requireCompatible(subfield, other, subfield.name()));
             }
         }
@@ -73,7 +85,8 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         ObjectNode siblings = parent.withObjectProperty("properties");
         JsonNode existing = siblings.get(name);
         if (isObject(definition) && (existing == null || isObject(existing))) {
-            if (existing == null && definition.isEmpty()) throw MappingCompiler.invalid("No type specified for field [" + prefix + name + "]");
+            if (existing == null && definition.isEmpty())
+                throw MappingCompiler.invalid("No type specified for field [" + prefix + name + "]");
             mergeObject(siblings.withObjectProperty(name), definition, prefix + name + ".", depth + 1);
         } else if (existing == null || !keepExisting) {
             siblings.set(name, mergeField(existing, definition, prefix + name));
@@ -85,23 +98,29 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         String was = existing.path("type").asText("object");
         String is = definition.path("type").asText("object");
         if (!was.equals(is)) {
-            throw SluiceException.illegalArgument("mapper [" + name + "] cannot be changed from type [" + was + "] to [" + is + "]");
+            throw SluiceException.illegalArgument(
+                    "mapper [" + name + "] cannot be changed from type [" + was + "] to [" + is + "]");
         }
         ObjectNode merged = definition.deepCopy();
-        if (existing.get("fields") instanceof ObjectNode subfields && (!merged.has("fields") || merged.get("fields").isObject())) {
+        if (existing.get("fields") instanceof ObjectNode subfields
+                && (!merged.has("fields") || merged.get("fields").isObject())) {
             merged.set("fields", subfields);
-            definition.path("fields").forEachEntry((key, subfield) -> subfields.set(key, mergeField(subfields.get(key), subfield, name + "." + key)));
+            definition
+                    .path("fields")
+                    .forEachEntry((key, subfield) ->
+                            subfields.set(key, mergeField(subfields.get(key), subfield, name + "." + key)));
         }
         return merged;
     }
 
     static SluiceException tooDeep(int maxDepth, String prefix) {
-        return SluiceException.illegalArgument("Limit of mapping depth [" + maxDepth + "] has been exceeded due to object field ["
-                + prefix.substring(0, prefix.length() - 1) + "]");
+        return SluiceException.illegalArgument("Limit of mapping depth [" + maxDepth
+                + "] has been exceeded due to object field [" + prefix.substring(0, prefix.length() - 1) + "]");
     }
 
     private static SluiceException conflict(String name, String parameter, Object was, Object is) {
-        return SluiceException.illegalArgument("Mapper for [" + name + "] conflicts with existing mapper: Cannot update parameter ["
-                + parameter + "] from [" + was + "] to [" + is + "]");
+        return SluiceException.illegalArgument(
+                "Mapper for [" + name + "] conflicts with existing mapper: Cannot update parameter [" + parameter
+                        + "] from [" + was + "] to [" + is + "]");
     }
 }

@@ -1,16 +1,16 @@
 package io.sluice.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.common.SluiceException;
-import java.util.Locale;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.databind.node.DoubleNode;
+import io.sluice.common.SluiceException;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
+import java.util.Locale;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
 /** The format of a number field. The extreme longs, which sorts use for a missing value, are a decimal's infinities. */
 final class NumberFormat implements ValueFormat {
     private final MappedNumber field;
@@ -18,8 +18,12 @@ final class NumberFormat implements ValueFormat {
     private final LongFunction<JsonNode> decoder;
     private final ToLongFunction<String> encoder;
 
-    NumberFormat(MappedNumber field, @Nullable String pattern, @Nullable String timeZone,
-            LongFunction<JsonNode> decoder, ToLongFunction<String> encoder) {
+    NumberFormat(
+            MappedNumber field,
+            @Nullable String pattern,
+            @Nullable String timeZone,
+            LongFunction<JsonNode> decoder,
+            ToLongFunction<String> encoder) {
         if (timeZone != null) throw SluiceException.illegalArgument(field + " does not support custom time zones");
         this.field = field;
         this.decoder = decoder;

@@ -3,14 +3,15 @@ package io.sluice.mapping;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
+import io.sluice.rest.Wildcards;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
+import org.jspecify.annotations.Nullable;
+
 /** One version of an index's mapping, compiled. Immutable. Whatever is wrong with a mapping is a 400. */
 public final class Schema {
     private final IndexRules rules;
@@ -23,10 +24,19 @@ public final class Schema {
         this.rules = rules;
         root = compiler.root(expanded);
         fields = compiler.fields();
-        metadataFields = Map.of("_id", metadataField("_id", rules), "_routing", metadataField("_routing", rules));
+        metadataFields = Map.of(
+                "_id",
+                metadataField("_id", "keyword", Json.object()),
+                "_routing",
+                metadataField(
+                        "_routing",
+                        "keyword",
+                        Json.object().put("doc_values", false).put("use_similarity", true)),
+                "_seq_no",
+                metadataField("_seq_no", "long", Json.object().put("index", false)));
     }
 
-    /** @param settings the index's settings as a tree, without the leading {@code index} */
+    /** The settings are a tree, without the leading {@code index}. */
     public static Schema of(ObjectNode settings, ObjectNode mappings) {
         return of(IndexRules.of(settings), mappings);
     }
@@ -59,7 +69,9 @@ public final class Schema {
     /** The fields whose full names match, where {@code *} stands for any text. A wildcard skips metadata fields. */
     public List<MappedField> fieldsMatching(String pattern) {
         if (!pattern.contains("*")) return Stream.ofNullable(field(pattern)).toList();
-        return fields.values().stream().filter(field -> Wildcards.matches(pattern, field.name())).toList();
+        return fields.values().stream()
+                .filter(field -> Wildcards.matches(pattern, field.name()))
+                .toList();
     }
 
     /** Whether the name is one of a document's metadata fields, which a mapping cannot define. */
@@ -103,8 +115,9 @@ public final class Schema {
         return merged;
     }
 
-    private static MappedField metadataField(String name, IndexRules rules) {
-        var options = new JsonOptions(Json.object().put("doc_values", false).put("use_similarity", name.equals("_routing")), name, MappingCompiler::invalid);
-        return MappingCompiler.create(new FieldSpec(name, "keyword", options, rules, List.of()));
+    /** Describes a field that the index writer adds, so that queries and sorts can use it. */
+    private MappedField metadataField(String name, String type, ObjectNode definition) {
+        var options = new JsonOptions(definition, name, MappingCompiler::invalid);
+        return MappingCompiler.create(new FieldSpec(name, type, options, rules, List.of()));
     }
 }

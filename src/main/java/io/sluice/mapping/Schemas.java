@@ -6,9 +6,9 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.common.SluiceException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
 
-import org.apache.lucene.analysis.Analyzer;
 /** The newest compiled schema of each index on this node. Any thread may call it. */
 public final class Schemas {
     private record Compiled(IndexMetadata index, Schema schema) {}
@@ -26,10 +26,15 @@ public final class Schemas {
         if (known == null || known.index().mappingVersion() < index.mappingVersion()) {
             Catalog current = catalog.current();
             byUuid.keySet().removeIf(uuid -> !uuid.equals(index.uuid()) && current.byUuid(uuid) == null);
-            known = byUuid.compute(index.uuid(), (_, old) ->
-                    old != null && old.index().mappingVersion() >= index.mappingVersion() ? old : compile(index, old));
+            known = byUuid.compute(
+                    index.uuid(),
+                    (_, old) -> old != null && old.index().mappingVersion() >= index.mappingVersion()
+                            ? old
+                            : compile(index, old));
         }
-        return known.index().mappingVersion() == index.mappingVersion() ? known.schema() : compile(index, known).schema();
+        return known.index().mappingVersion() == index.mappingVersion()
+                ? known.schema()
+                : compile(index, known).schema();
     }
 
     /** For the index's writers. It follows the mapping, so it knows the fields of any document parsed so far. */

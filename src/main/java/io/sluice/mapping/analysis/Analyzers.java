@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
+import java.io.Reader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,18 +13,17 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
-
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
-import java.io.Reader;
+import org.jspecify.annotations.Nullable;
+
 /** The analyzers and normalizers of one index: those its settings define, then the built-in ones. Thread-safe. */
 public final class Analyzers {
     private static final int MAX_STEPS = 32;
     private static final Map<String, Analyzer> BUILT_IN = new ConcurrentHashMap<>();
-    private static final Analyzer LOWERCASE = new Analyzers(Json.object(), 1)
-            .normalizer(options(Json.object().put("filter", "lowercase"), "normalizer"));
+    private static final Analyzer LOWERCASE =
+            new Analyzers(Json.object(), 1).normalizer(options(Json.object().put("filter", "lowercase"), "normalizer"));
 
     private final JsonNode settings;
     private final int maxNgramDiff;
@@ -52,7 +52,8 @@ public final class Analyzers {
 
     public Analyzer requireAnalyzer(String name, Function<String, SluiceException> failure) {
         Analyzer analyzer = analyzer(name);
-        if (analyzer == null) throw failure.apply("analyzer [" + name + "] has not been configured and is not built in");
+        if (analyzer == null)
+            throw failure.apply("analyzer [" + name + "] has not been configured and is not built in");
         return analyzer;
     }
 
@@ -67,7 +68,8 @@ public final class Analyzers {
         JsonNode tokenizer = options.get("tokenizer");
         List<JsonNode> charFilters = options.list("char_filter");
         List<JsonNode> filters = options.list("filter");
-        if (charFilters.size() + filters.size() > MAX_STEPS) throw options.error("has more than " + MAX_STEPS + " filters");
+        if (charFilters.size() + filters.size() > MAX_STEPS)
+            throw options.error("has more than " + MAX_STEPS + " filters");
         Chain chain = new Chain(
                 charFilters.stream().map(this::charFilter).toList(),
                 tokenizer == null ? KeywordTokenizer::new : tokenizer(tokenizer),

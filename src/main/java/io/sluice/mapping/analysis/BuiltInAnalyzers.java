@@ -3,8 +3,6 @@ package io.sluice.mapping.analysis;
 import io.sluice.common.JsonOptions;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.ar.ArabicAnalyzer;
@@ -32,9 +30,12 @@ import org.apache.lucene.analysis.ru.RussianAnalyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.sv.SwedishAnalyzer;
 import org.apache.lucene.analysis.tr.TurkishAnalyzer;
+import org.jspecify.annotations.Nullable;
+
 /** The analyzers that need no chain, and the stop words of their languages. */
 final class BuiltInAnalyzers {
-    private record Language(Supplier<CharArraySet> stopWords, BiFunction<CharArraySet, CharArraySet, Analyzer> analyzer) {}
+    private record Language(
+            Supplier<CharArraySet> stopWords, BiFunction<CharArraySet, CharArraySet, Analyzer> analyzer) {}
 
     private BuiltInAnalyzers() {}
 
@@ -53,7 +54,8 @@ final class BuiltInAnalyzers {
                 Language language = language(type);
                 if (language == null) yield null;
                 var unstemmed = new CharArraySet(options.texts("stem_exclusion"), false);
-                yield language.analyzer().apply(stopWords(options, language.stopWords().get()), unstemmed);
+                yield language.analyzer()
+                        .apply(stopWords(options, language.stopWords().get()), unstemmed);
             }
         };
     }

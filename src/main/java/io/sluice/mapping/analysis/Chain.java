@@ -1,15 +1,15 @@
 package io.sluice.mapping.analysis;
 
+import java.io.Reader;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-
-import java.io.Reader;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.WhitespaceTokenizer;
+
 /** The steps of a custom analyzer or normalizer. */
 record Chain(List<UnaryOperator<Reader>> charFilters, Supplier<Tokenizer> tokenizer, List<Filter> filters) {
     static final Chain WHITESPACE = new Chain(List.of(), WhitespaceTokenizer::new, List.of());
@@ -22,14 +22,22 @@ record Chain(List<UnaryOperator<Reader>> charFilters, Supplier<Tokenizer> tokeni
     }
 
     /** @param normalize what it does to a lone term, which must stay one term */
- record Filter(Kind kind, UnaryOperator<TokenStream> wrap, UnaryOperator<TokenStream> normalize) {}
+    record Filter(Kind kind, UnaryOperator<TokenStream> wrap, UnaryOperator<TokenStream> normalize) {}
 
     Chain then(Filter filter) {
-        return new Chain(charFilters, tokenizer, Stream.concat(filters.stream(), Stream.of(filter)).toList());
+        return new Chain(
+                charFilters,
+                tokenizer,
+                Stream.concat(filters.stream(), Stream.of(filter)).toList());
     }
 
     Chain withoutSynonyms() {
-        return new Chain(charFilters, tokenizer, filters.stream().filter(filter -> filter.kind() != Kind.SYNONYMS).toList());
+        return new Chain(
+                charFilters,
+                tokenizer,
+                filters.stream()
+                        .filter(filter -> filter.kind() != Kind.SYNONYMS)
+                        .toList());
     }
 
     Analyzer toAnalyzer() {

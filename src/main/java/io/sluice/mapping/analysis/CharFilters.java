@@ -1,17 +1,17 @@
 package io.sluice.mapping.analysis;
 
 import io.sluice.common.JsonOptions;
+import java.io.Reader;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-
-import java.io.Reader;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
 import org.apache.lucene.analysis.charfilter.MappingCharFilter;
 import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+
 /** Steps that change the text before it is split into tokens. */
 final class CharFilters {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u[0-9a-fA-F]{4}|.)");
@@ -52,8 +52,10 @@ final class CharFilters {
     private static String unescape(String text) {
         return ESCAPE.matcher(text).replaceAll(match -> {
             String code = match.group(1);
-            if (code.length() == 5) return Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(code, 1, 5)));
-            return Matcher.quoteReplacement("ntrbf".contains(code) ? match.group().translateEscapes() : code);
+            if (code.length() == 5)
+                return Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(code, 1, 5)));
+            return Matcher.quoteReplacement(
+                    "ntrbf".contains(code) ? match.group().translateEscapes() : code);
         });
     }
 }

@@ -4,7 +4,6 @@ import io.sluice.common.JsonOptions;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.de.GermanLightStemFilter;
 import org.apache.lucene.analysis.de.GermanMinimalStemFilter;
@@ -18,16 +17,37 @@ import org.apache.lucene.analysis.fr.FrenchMinimalStemFilter;
 import org.apache.lucene.analysis.it.ItalianLightStemFilter;
 import org.apache.lucene.analysis.pt.PortugueseLightStemFilter;
 import org.apache.lucene.analysis.snowball.SnowballFilter;
+
 /** The languages of the {@code stemmer} and {@code snowball} filters. */
 final class Stemmers {
-    private static final Set<String> SNOWBALL = Set.of("armenian", "basque", "catalan", "danish", "dutch", "english",
-            "estonian", "finnish", "french", "german", "hungarian", "irish", "italian", "lithuanian", "norwegian",
-            "portuguese", "romanian", "russian", "spanish", "swedish", "turkish");
+    private static final Set<String> SNOWBALL = Set.of(
+            "armenian",
+            "basque",
+            "catalan",
+            "danish",
+            "dutch",
+            "english",
+            "estonian",
+            "finnish",
+            "french",
+            "german",
+            "hungarian",
+            "irish",
+            "italian",
+            "lithuanian",
+            "norwegian",
+            "portuguese",
+            "romanian",
+            "russian",
+            "spanish",
+            "swedish",
+            "turkish");
 
     private Stemmers() {}
 
     static UnaryOperator<TokenStream> named(JsonOptions options) {
-        String language = options.text("language", options.text("name", "english")).toLowerCase(Locale.ROOT);
+        String language =
+                options.text("language", options.text("name", "english")).toLowerCase(Locale.ROOT);
         return switch (language) {
             case "english", "porter" -> PorterStemFilter::new;
             case "porter2" -> snowball("english", options);

@@ -1,12 +1,13 @@
 package io.sluice.mapping.analysis;
 
 import io.sluice.common.JsonOptions;
+import io.sluice.mapping.analysis.Chain.Filter;
+import io.sluice.mapping.analysis.Chain.Kind;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.function.UnaryOperator;
-
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.text.ParseException;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
@@ -39,8 +40,7 @@ import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.analysis.tr.ApostropheFilter;
 import org.apache.lucene.analysis.util.ElisionFilter;
-import io.sluice.mapping.analysis.Chain.Filter;
-import io.sluice.mapping.analysis.Chain.Kind;
+
 /** Steps that change, add or drop tokens. */
 final class TokenFilters {
     private TokenFilters() {}
@@ -55,12 +55,14 @@ final class TokenFilters {
             case "decimal_digit" -> normalizing(DecimalDigitFilter::new);
             case "cjk_width" -> normalizing(CJKWidthFilter::new);
             case "german_normalization" -> normalizing(GermanNormalizationFilter::new);
-            case "asciifolding" -> options.flag("preserve_original", false)
-                    ? new Filter(Kind.NORMALIZING, in -> new ASCIIFoldingFilter(in, true), ASCIIFoldingFilter::new)
-                    : normalizing(ASCIIFoldingFilter::new);
+            case "asciifolding" ->
+                options.flag("preserve_original", false)
+                        ? new Filter(Kind.NORMALIZING, in -> new ASCIIFoldingFilter(in, true), ASCIIFoldingFilter::new)
+                        : normalizing(ASCIIFoldingFilter::new);
             case "elision" -> {
                 CharArraySet given = new CharArraySet(options.texts("articles"), options.flag("articles_case", false));
-                yield normalizing(in -> new ElisionFilter(in, given.isEmpty() ? FrenchAnalyzer.DEFAULT_ARTICLES : given));
+                yield normalizing(
+                        in -> new ElisionFilter(in, given.isEmpty() ? FrenchAnalyzer.DEFAULT_ARTICLES : given));
             }
             case "apostrophe" -> other(ApostropheFilter::new);
             case "reverse" -> other(ReverseStringFilter::new);
@@ -128,7 +130,8 @@ final class TokenFilters {
     // OpenSearch's [synonym] is Lucene's deprecated filter, whose positions differ from a flattened graph's.
     @SuppressWarnings("deprecation")
     private static Filter synonyms(JsonOptions options, Chain before, boolean graph) {
-        if (options.get("synonyms_path") != null) throw options.error("does not support [synonyms_path]; list them in [synonyms]");
+        if (options.get("synonyms_path") != null)
+            throw options.error("does not support [synonyms_path]; list them in [synonyms]");
         options.require("synonyms");
         options.onlyDefault("format", "solr");
         boolean expand = options.flag("expand", true);
@@ -148,7 +151,8 @@ final class TokenFilters {
             throw new UncheckedIOException(e);
         }
         if (map.fst == null) return other(UnaryOperator.identity());
-        UnaryOperator<TokenStream> wrap = in -> graph ? new SynonymGraphFilter(in, map, false) : new SynonymFilter(in, map, false);
+        UnaryOperator<TokenStream> wrap =
+                in -> graph ? new SynonymGraphFilter(in, map, false) : new SynonymFilter(in, map, false);
         return new Filter(Kind.SYNONYMS, wrap, UnaryOperator.identity());
     }
 

@@ -1,9 +1,8 @@
 package io.sluice.mapping.analysis;
 
 import io.sluice.common.JsonOptions;
-import java.util.function.Supplier;
-
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
@@ -13,13 +12,20 @@ import org.apache.lucene.analysis.email.UAX29URLEmailTokenizer;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
+
 /** Steps that split text into tokens. */
 final class Tokenizers {
-    private static final int PUNCTUATION = 1 << Character.START_PUNCTUATION | 1 << Character.END_PUNCTUATION
-            | 1 << Character.OTHER_PUNCTUATION | 1 << Character.CONNECTOR_PUNCTUATION | 1 << Character.DASH_PUNCTUATION
-            | 1 << Character.INITIAL_QUOTE_PUNCTUATION | 1 << Character.FINAL_QUOTE_PUNCTUATION;
-    private static final int SYMBOLS = 1 << Character.CURRENCY_SYMBOL | 1 << Character.MATH_SYMBOL
-            | 1 << Character.OTHER_SYMBOL | 1 << Character.MODIFIER_SYMBOL;
+    private static final int PUNCTUATION = 1 << Character.START_PUNCTUATION
+            | 1 << Character.END_PUNCTUATION
+            | 1 << Character.OTHER_PUNCTUATION
+            | 1 << Character.CONNECTOR_PUNCTUATION
+            | 1 << Character.DASH_PUNCTUATION
+            | 1 << Character.INITIAL_QUOTE_PUNCTUATION
+            | 1 << Character.FINAL_QUOTE_PUNCTUATION;
+    private static final int SYMBOLS = 1 << Character.CURRENCY_SYMBOL
+            | 1 << Character.MATH_SYMBOL
+            | 1 << Character.OTHER_SYMBOL
+            | 1 << Character.MODIFIER_SYMBOL;
 
     private Tokenizers() {}
 
