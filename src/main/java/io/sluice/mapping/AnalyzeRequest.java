@@ -57,10 +57,7 @@ public final class AnalyzeRequest {
         }
         return switch (field) {
             case MappedText text -> text.analyzer();
-            case MappedKeyword keyword ->
-                Objects.requireNonNullElse(
-                        keyword.searchAnalyzer(false),
-                        analyzers.requireAnalyzer("keyword", SluiceException::illegalArgument));
+            case MappedKeyword keyword -> Objects.requireNonNullElse(keyword.searchAnalyzer(false), Analyzers.KEYWORD);
             default -> throw options.error("cannot analyze " + field);
         };
     }

@@ -99,6 +99,11 @@ public abstract non-sealed class MappedField implements Mapped {
         throw SluiceException.illegalArgument(this + " has no numeric values");
     }
 
+    /** If not, only doc values can answer a query. */
+    public final boolean indexed() {
+        return indexed;
+    }
+
     public final boolean searchable() {
         return indexed || docValues() != DocValues.NONE;
     }

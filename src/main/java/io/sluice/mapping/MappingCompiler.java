@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -168,8 +167,8 @@ final class MappingCompiler {
                 Objects.requireNonNullElse(root.get(name), Json.object()), "[" + name + "]", MappingCompiler::invalid);
     }
 
-    private static SortedMap<String, JsonNode> sorted(@Nullable JsonNode object) {
-        SortedMap<String, JsonNode> entries = new TreeMap<>();
+    private static Map<String, JsonNode> sorted(@Nullable JsonNode object) {
+        Map<String, JsonNode> entries = new TreeMap<>();
         if (object != null) object.forEachEntry(entries::put);
         return entries;
     }

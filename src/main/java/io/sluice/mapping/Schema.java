@@ -3,6 +3,7 @@ package io.sluice.mapping;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
+import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.rest.Wildcards;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,7 @@ public final class Schema {
                 // The writer also asks about the gap between the values of fields that it does not analyze.
                 return schema.fields.get(field) instanceof MappedText text
                         ? text.indexingAnalyzer()
-                        : schema.rules.analyzers().requireAnalyzer("keyword", MappingCompiler::invalid);
+                        : Analyzers.KEYWORD;
             }
         };
     }

@@ -15,11 +15,15 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.core.KeywordAnalyzer;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
 import org.jspecify.annotations.Nullable;
 
 /** The analyzers and normalizers of one index: those its settings define, then the built-in ones. Thread-safe. */
 public final class Analyzers {
+    /** Keeps the whole text as one term. */
+    public static final Analyzer KEYWORD = new KeywordAnalyzer();
+
     private static final int MAX_STEPS = 32;
     private static final Map<String, Analyzer> BUILT_IN = new ConcurrentHashMap<>();
     private static final Analyzer LOWERCASE =

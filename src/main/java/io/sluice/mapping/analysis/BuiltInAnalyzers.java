@@ -7,7 +7,6 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.ar.ArabicAnalyzer;
 import org.apache.lucene.analysis.br.BrazilianAnalyzer;
-import org.apache.lucene.analysis.core.KeywordAnalyzer;
 import org.apache.lucene.analysis.core.SimpleAnalyzer;
 import org.apache.lucene.analysis.core.StopAnalyzer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
@@ -47,7 +46,7 @@ final class BuiltInAnalyzers {
                 yield analyzer;
             }
             case "simple" -> new SimpleAnalyzer();
-            case "keyword" -> new KeywordAnalyzer();
+            case "keyword" -> Analyzers.KEYWORD;
             case "whitespace" -> new WhitespaceAnalyzer();
             case "stop" -> new StopAnalyzer(stopWords(options, EnglishAnalyzer.ENGLISH_STOP_WORDS_SET));
             default -> {

@@ -1,0 +1,155 @@
+package io.sluice.query;
+
+import io.sluice.mapping.MappedField;
+import io.sluice.mapping.MappedTerms;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.QueryBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** Lucene's walk over analyzed text, with each term looked up as its field's type demands. Used once. */
+final class FieldQueryBuilder extends QueryBuilder {
+    private final TextMatcher matcher;
+    private final MappedField field;
+    private final Map<MappedField, Float> group;
+    private final float tieBreaker;
+    private @Nullable Query lastTermQuery;
+    private String lastTerm = "";
+
+    /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
+    FieldQueryBuilder(
+            TextMatcher matcher,
+            MappedField field,
+            Analyzer analyzer,
+            Map<MappedField, Float> group,
+            float tieBreaker) {
+        super(analyzer);
+        this.matcher = matcher;
+        this.field = field;
+        this.group = group;
+        this.tieBreaker = tieBreaker;
+        setAutoGenerateMultiTermSynonymsPhraseQuery(
+                matcher.synonymPhrases() && group.keySet().stream().allMatch(FieldQueryBuilder::hasPositions));
+    }
+
+    /** Null if the text has no terms. */
+    @Nullable
+    Query build(MatchType type, String text, int slop) {
+        if (type == MatchType.PHRASE_PREFIX && !field.type().equals("text")) {
+            throw new IllegalArgumentException("Can only use phrase prefix queries on text fields, not on " + field);
+        }
+        Query query = type.isPhrase()
+                ? createPhraseQuery(field.name(), text, slop)
+                : createBooleanQuery(field.name(), text, matcher.operator());
+        if (query == null) return null;
+        if (type == MatchType.PHRASE_PREFIX) return PhrasePrefixQuery.from(query, matcher.maxExpansions());
+        return type == MatchType.BOOL_PREFIX && field instanceof MappedTerms && endsInAToken(text)
+                ? withPrefixLast(query)
+                : query;
+    }
+
+    @Override
+    protected Query newTermQuery(Term term, float boost) {
+        if (group.size() > 1) return acrossFields(List.of(term.bytes()));
+        String text = term.text();
+        Fuzziness fuzziness = matcher.fuzziness();
+        lastTerm = text;
+        lastTermQuery = matcher.leaf(() -> fuzziness == null
+                ? field.termQuery(text, matcher.scope()::now)
+                : Patterns.fuzzy(field, text, fuzziness));
+        return lastTermQuery;
+    }
+
+    @Override
+    protected Query newSynonymQuery(String name, TermAndBoost[] terms) {
+        if (group.size() > 1)
+            return acrossFields(Stream.of(terms).map(TermAndBoost::term).toList());
+        matcher.scope().countClause();
+        return super.newSynonymQuery(name, terms);
+    }
+
+    @Override
+    protected Query analyzePhrase(String name, TokenStream stream, int slop) throws IOException {
+        return phrases(other -> super.analyzePhrase(other, stream, slop));
+    }
+
+    @Override
+    protected Query analyzeMultiPhrase(String name, TokenStream stream, int slop) throws IOException {
+        return phrases(other -> super.analyzeMultiPhrase(other, stream, slop));
+    }
+
+    private interface PhraseBuilder {
+        Query build(String field) throws IOException;
+    }
+
+    private Query phrases(PhraseBuilder builder) throws IOException {
+        List<Query> phrases = new ArrayList<>();
+        for (var member : group.entrySet()) {
+            if (!hasPositions(member.getKey())) {
+                throw new IllegalArgumentException(
+                        member.getKey() + " was indexed without position data; cannot run a phrase query");
+            }
+            matcher.scope().countClause();
+            phrases.add(
+                    Queries.boost(builder.build(member.getKey().name()), group.size() == 1 ? 1 : member.getValue()));
+        }
+        return Queries.best(phrases, tieBreaker);
+    }
+
+    private Query acrossFields(List<BytesRef> alternatives) {
+        List<Query> queries = new ArrayList<>();
+        List<CrossFieldsQuery.Member> blended = new ArrayList<>();
+        group.forEach((member, boost) -> {
+            for (BytesRef alternative : alternatives) {
+                Query query = matcher.leaf(() -> member.termQuery(alternative.utf8ToString(), matcher.scope()::now));
+                if (query instanceof TermQuery term) blended.add(new CrossFieldsQuery.Member(term.getTerm(), boost));
+                else queries.add(Queries.boost(query, boost));
+            }
+        });
+        if (!blended.isEmpty()) queries.add(new CrossFieldsQuery(blended, tieBreaker));
+        return Queries.best(queries, tieBreaker);
+    }
+
+    private Query withPrefixLast(Query query) {
+        if (query.equals(lastTermQuery)) return Patterns.prefix(field, lastTerm);
+        if (!(query instanceof BooleanQuery bool)
+                || bool.clauses().isEmpty()
+                || !bool.clauses().getLast().query().equals(lastTermQuery)) return query;
+        List<BooleanClause> clauses = bool.clauses();
+        return new BooleanQuery.Builder()
+                .add(clauses.subList(0, clauses.size() - 1))
+                .add(Patterns.prefix(field, lastTerm), clauses.getLast().occur())
+                .build();
+    }
+
+    /** A word that has something after it, even a space, is finished, and is no prefix. */
+    private boolean endsInAToken(String text) {
+        try (TokenStream tokens = analyzer.tokenStream(field.name(), text)) {
+            OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);
+            tokens.reset();
+            int lastEnd = -1;
+            while (tokens.incrementToken()) lastEnd = offsets.endOffset();
+            tokens.end();
+            return lastEnd == offsets.endOffset();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean hasPositions(MappedField field) {
+        return field instanceof MappedTerms terms && terms.indexed() && terms.hasPositions();
+    }
+}

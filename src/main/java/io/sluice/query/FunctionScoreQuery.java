@@ -1,0 +1,103 @@
+package io.sluice.query;
+
+import java.io.IOException;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+
+/** A query rescored by functions. As in OpenSearch, a boost applies to the inner query's score, before the functions. */
+final class FunctionScoreQuery extends Query {
+    private final Query query;
+    private final Scoring scoring;
+    private final float minScore;
+
+    FunctionScoreQuery(Query query, Scoring scoring, float minScore) {
+        this.query = query;
+        this.scoring = scoring;
+        this.minScore = minScore;
+    }
+
+    @Override
+    public Query rewrite(IndexSearcher searcher) throws IOException {
+        Query rewritten = query.rewrite(searcher);
+        return rewritten.equals(query) ? this : new FunctionScoreQuery(rewritten, scoring, minScore);
+    }
+
+    @Override
+    public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
+        if (!scoreMode.needsScores() && minScore <= 0)
+            return searcher.createWeight(searcher.rewrite(query), scoreMode, boost);
+        Weight inner = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE, boost);
+        @Nullable Weight[] filters = new Weight[scoring.parts().size()];
+        for (int i = 0; i < filters.length; i++) {
+            Query filter = scoring.parts().get(i).filter();
+            if (filter != null)
+                filters[i] = searcher.createWeight(searcher.rewrite(filter), ScoreMode.COMPLETE_NO_SCORES, 1);
+        }
+        return new Weight(this) {
+            @Override
+            public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext segment) throws IOException {
+                ScorerSupplier matches = inner.scorerSupplier(segment);
+                if (matches == null) return null;
+                return new ScorerSupplier() {
+                    @Override
+                    public Scorer get(long leadCost) throws IOException {
+                        return new FunctionScorer(matches.get(leadCost), scoring, minScore, filters, segment);
+                    }
+
+                    @Override
+                    public long cost() {
+                        return matches.cost();
+                    }
+                };
+            }
+
+            @Override
+            public Explanation explain(LeafReaderContext segment, int doc) throws IOException {
+                Explanation detail = inner.explain(segment, doc);
+                Scorer scorer = scorer(segment);
+                if (scorer == null || scorer.iterator().advance(doc) != doc)
+                    return Explanation.noMatch("function score", detail);
+                return Explanation.match(scorer.score(), "function score", detail);
+            }
+
+            /** With a minimum, what matches depends on scores, and so on the other segments. */
+            @Override
+            public boolean isCacheable(LeafReaderContext segment) {
+                return false;
+            }
+        };
+    }
+
+    @Override
+    public void visit(QueryVisitor visitor) {
+        query.visit(visitor.getSubVisitor(BooleanClause.Occur.MUST, this));
+    }
+
+    @Override
+    public String toString(String field) {
+        return "function_score(" + query.toString(field) + ", " + scoring + ")";
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof FunctionScoreQuery that
+                && query.equals(that.query)
+                && scoring.equals(that.scoring)
+                && minScore == that.minScore;
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(classHash(), query, scoring);
+    }
+}

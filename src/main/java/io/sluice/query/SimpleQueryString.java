@@ -1,0 +1,78 @@
+package io.sluice.query;
+
+import io.sluice.common.JsonOptions;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.lucene.queryparser.simple.SimpleQueryParser;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code simple_query_string} query: Lucene's forgiving syntax over mapped fields. */
+final class SimpleQueryString extends SimpleQueryParser {
+    private final TextMatcher matcher;
+    private final FieldWeights fields;
+    private final Fuzziness fuzziness;
+
+    private SimpleQueryString(TextMatcher matcher, FieldWeights fields, Fuzziness fuzziness, int flags) {
+        super(matcher.analyzer(), Map.of(), flags);
+        this.matcher = matcher;
+        this.fields = fields;
+        this.fuzziness = fuzziness;
+        setDefaultOperator(matcher.operator());
+    }
+
+    static Query compile(QueryScope scope, JsonOptions options) {
+        String text = QueryString.requireShallow(QueryScope.text(options));
+        FieldWeights fields = FieldWeights.read(scope, options);
+        Fuzziness fuzziness =
+                Fuzziness.read(options, "fuzzy_prefix_length", "fuzzy_max_expansions", "fuzzy_transpositions");
+        TextMatcher matcher = TextMatcher.read(
+                scope, options, "default_operator", fields.everything(), null, fuzziness.maxExpansions());
+        options.onlyDefault("analyze_wildcard", "false");
+        Query query = new SimpleQueryString(matcher, fields, fuzziness, flags(options)).parse(text);
+        return MinimumShouldMatch.apply(query, options.text("minimum_should_match"));
+    }
+
+    @Override
+    protected @Nullable Query newDefaultQuery(String text) {
+        return matcher.matchIfAnyTerms(MatchType.MOST_FIELDS, fields, text, 0, 1);
+    }
+
+    @Override
+    protected @Nullable Query newPhraseQuery(String text, int slop) {
+        return matcher.matchIfAnyTerms(MatchType.PHRASE, fields, text, slop, 0);
+    }
+
+    @Override
+    protected Query newFuzzyQuery(String text, int edits) {
+        Fuzziness given = fuzziness.withDistance(Integer.toString(edits));
+        return matcher.each(fields, 1, field -> Patterns.fuzzy(field, matcher.normalize(field, text), given));
+    }
+
+    @Override
+    protected Query newPrefixQuery(String text) {
+        return matcher.each(fields, 1, field -> Patterns.prefix(field, matcher.normalize(field, text)));
+    }
+
+    private static int flags(JsonOptions options) {
+        int flags = 0;
+        for (String name : options.text("flags", "ALL").toUpperCase(Locale.ROOT).split("\\|", -1)) {
+            flags |= switch (name) {
+                case "ALL", "-1" -> -1;
+                case "NONE" -> 0;
+                case "AND" -> AND_OPERATOR;
+                case "OR" -> OR_OPERATOR;
+                case "NOT" -> NOT_OPERATOR;
+                case "PREFIX" -> PREFIX_OPERATOR;
+                case "PHRASE" -> PHRASE_OPERATOR;
+                case "PRECEDENCE" -> PRECEDENCE_OPERATORS;
+                case "ESCAPE" -> ESCAPE_OPERATOR;
+                case "WHITESPACE" -> WHITESPACE_OPERATOR;
+                case "FUZZY" -> FUZZY_OPERATOR;
+                case "NEAR", "SLOP" -> NEAR_OPERATOR;
+                default -> throw options.error("has the unknown flag [" + name + "]");
+            };
+        }
+        return flags;
+    }
+}
