@@ -70,7 +70,7 @@ final class FunctionScoreQuery extends Query {
                 return Explanation.match(scorer.score(), "function score", detail);
             }
 
-            /** With a minimum, what matches depends on scores, and so on the other segments. */
+            // With a minimum, what matches depends on scores, and so on the other segments.
             @Override
             public boolean isCacheable(LeafReaderContext segment) {
                 return false;

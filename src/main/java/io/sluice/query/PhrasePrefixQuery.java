@@ -1,6 +1,7 @@
 package io.sluice.query;
 
 import java.io.IOException;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import org.apache.lucene.index.LeafReaderContext;
@@ -74,7 +75,7 @@ final class PhrasePrefixQuery extends Query {
         return expanded.add(expansions.toArray(Term[]::new), positions[last]).build();
     }
 
-    private void expand(Term prefix, TermsEnum terms, TreeSet<Term> expansions) throws IOException {
+    private void expand(Term prefix, TermsEnum terms, NavigableSet<Term> expansions) throws IOException {
         if (terms.seekCeil(prefix.bytes()) == TermsEnum.SeekStatus.END) return;
         BytesRef term = terms.term();
         for (int taken = 0;
