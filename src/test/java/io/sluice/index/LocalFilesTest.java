@@ -1,0 +1,200 @@
+package io.sluice.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.common.CorruptDataException;
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.ShardStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LocalFilesTest {
+    private static final int LARGE = 1_000_000;
+
+    @TempDir
+    Path folder;
+
+    private final List<IOException> damage = new CopyOnWriteArrayList<>();
+    private final IndexResources resources =
+            new IndexResources(new IndexResources.Limits(1 << 20, LARGE, Duration.ofMillis(10)));
+    private LuceneStorage storage;
+
+    @BeforeEach
+    void open() throws IOException {
+        storage = LuceneStorage.open(folder, resources, damage::add);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        storage.close(false);
+        resources.close();
+    }
+
+    private static byte[] content(int length) {
+        byte[] content = new byte[length];
+        new Random(length).nextBytes(content);
+        return content;
+    }
+
+    private static IndexFile file(int length) {
+        return WholeFile.describe("_" + length + ".cfs", content(length));
+    }
+
+    /** Sends the file's bytes up to {@code end}, finishes if that is all, and returns where it began. */
+    private long receive(IndexFile file, int end) throws IOException {
+        try (ShardStorage.Download download = storage.download(file)) {
+            int start = (int) download.position();
+            download.append(content((int) file.length()), start, end - start);
+            if (end == file.length()) download.finish();
+            return start;
+        }
+    }
+
+    private IndexFile receiveRecorded() throws IOException {
+        IndexFile file = file(LARGE);
+        receive(file, LARGE);
+        Shards.eventually(() -> assertThat(FileStamp.recordOf(pathOf(file))).isNotEmptyFile());
+        // File times move in ticks of a few milliseconds, and what follows must not share the download's.
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        return file;
+    }
+
+    private Path pathOf(IndexFile file) {
+        return folder.resolve(file.name());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, LARGE})
+    void aDownloadResumesInThisProcessAndTheNext(int length) throws IOException {
+        IndexFile file = file(length);
+        receive(file, length / 2);
+        assertThat(storage.has(file)).isFalse();
+        assertThat(receive(file, length / 10 * 9)).isEqualTo(length / 2);
+        storage.close(false);
+        open();
+        assertThat(storage.has(file)).isFalse();
+        assertThat(receive(file, length)).isEqualTo(length / 10 * 9);
+        assertThat(storage.has(file)).isTrue();
+        try (InputStream in = storage.read(file, 10, 500)) {
+            assertThat(in.readAllBytes()).isEqualTo(Arrays.copyOfRange(content(length), 10, 510));
+        }
+    }
+
+    @Test
+    void wrongBytesAreDropped() throws IOException {
+        IndexFile file = file(1000);
+        try (ShardStorage.Download download = storage.download(file)) {
+            assertThatThrownBy(() -> download.append(new byte[1001], 0, 1001)).isInstanceOf(CorruptDataException.class);
+            download.append(new byte[1000], 0, 1000);
+            assertThatThrownBy(download::finish).isInstanceOf(CorruptDataException.class);
+        }
+        assertThat(storage.has(file)).isFalse();
+        assertThat(receive(file, 1000)).isZero();
+    }
+
+    @Test
+    void aFileIsReceivedOnceAtATime() throws IOException {
+        try (ShardStorage.Download _ = storage.download(file(1000))) {
+            assertThatThrownBy(() -> storage.download(file(1000))).hasMessageContaining("already");
+            assertThat(storage.has(file(1000))).isFalse();
+        }
+    }
+
+    @Test
+    void aRecordedFileThatWasChangedIsNotTrusted() throws IOException {
+        IndexFile file = receiveRecorded();
+        storage.close(false);
+        Shards.flipBit(pathOf(file), 12_345);
+        open();
+        assertThat(storage.has(file)).isFalse();
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void aRecordedFileIsTrustedAtOnceAndItsRotIsFoundLater() throws IOException {
+        IndexFile file = receiveRecorded();
+        storage.close(false);
+        Shards.flipBit(pathOf(file), 12_345);
+        // Rot leaves the file system's stamp as the record has it.
+        FileStamp.of(pathOf(file)).record(pathOf(file), file);
+        try (IndexResources idle = new IndexResources(new IndexResources.Limits(0, LARGE, Duration.ofHours(1)))) {
+            LuceneStorage unaudited = LuceneStorage.open(folder, idle, damage::add);
+            assertThat(unaudited.has(file)).isTrue();
+            unaudited.close(false);
+        }
+        open();
+        storage.has(file);
+        Shards.eventually(() -> assertThat(damage).hasSize(1));
+        assertThat(storage.has(file)).isFalse();
+    }
+
+    @Test
+    void aTouchedFileIsNoDamage() throws IOException {
+        IndexFile file = receiveRecorded();
+        Files.setLastModifiedTime(pathOf(file), FileTime.fromMillis(0));
+        Shards.eventually(() -> assertThat(FileStamp.of(pathOf(file)).isRecorded(pathOf(file), file))
+                .isTrue());
+        assertThat(damage).isEmpty();
+    }
+
+    @Test
+    void aDamagedFileIsNotUploaded() throws IOException {
+        IndexFile file = receiveRecorded();
+        try (InputStream whole = storage.read(file, 0, LARGE);
+                InputStream part = storage.read(file, 0, 100)) {
+            Shards.flipBit(pathOf(file), 50);
+            assertThatThrownBy(part::readAllBytes).isInstanceOf(IOException.class);
+            assertThatThrownBy(whole::readAllBytes).isInstanceOf(IOException.class);
+        }
+        Shards.eventually(() -> assertThat(damage).hasSize(1));
+    }
+
+    @Test
+    @org.junit.jupiter.api.condition.EnabledOnOs(org.junit.jupiter.api.condition.OS.LINUX)
+    void aFullDiskFailsTheDownloadAndLosesNothing() throws IOException {
+        receive(file(1000), 1000);
+        IndexFile file = file(2000);
+        Files.createSymbolicLink(pathOf(file), Path.of("/dev/full"));
+        assertThatThrownBy(() -> receive(file, 2000)).isInstanceOf(IOException.class);
+        assertThat(storage.has(file)).isFalse();
+        assertThat(storage.has(file(1000))).isTrue();
+        Files.deleteIfExists(pathOf(file));
+        receive(file, 2000);
+        assertThat(storage.has(file)).isTrue();
+    }
+
+    @Test
+    void keepOnlyDropsOtherFilesPartsAndStrays() throws IOException {
+        storage.close(false);
+        Files.writeString(folder.resolve("stray"), "x");
+        Files.writeString(folder.resolve("gone.cfs" + FileStamp.RECORD_SUFFIX), "x");
+        open();
+        receiveRecorded();
+        receive(file(1000), 1000);
+        receive(file(2000), 100);
+        receive(file(3000), 100);
+        storage.keepOnly(Set.of(file(1000).name(), file(3000).name()));
+        assertThat(folder.toFile().list())
+                .containsExactlyInAnyOrder(file(1000).name(), file(3000).name());
+        assertThat(receive(file(2000), 2000)).isZero();
+        assertThat(receive(file(3000), 3000)).isEqualTo(100);
+    }
+}

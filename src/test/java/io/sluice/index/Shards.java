@@ -1,0 +1,129 @@
+package io.sluice.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.shard.IndexFile;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.LongField;
+import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.MultiBits;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.IORunnable;
+
+/** Small steps that the tests of this package share. */
+final class Shards {
+    static final Analyzer ANALYZER = new StandardAnalyzer();
+
+    private Shards() {}
+
+    static void put(ShardWriter writer, String id, long version, String source) throws IOException {
+        List<IndexableField> fields = List.of(
+                new TextField("text", source, Field.Store.NO), new LongField("version", version, Field.Store.NO));
+        writer.put(id, "seller", version, version, 1, source.getBytes(StandardCharsets.UTF_8), fields, false);
+    }
+
+    static ShardView view(LuceneStorage storage) {
+        return Objects.requireNonNull(storage.acquire(), "nothing is served");
+    }
+
+    /** Each live document's source by its id. It fails if an id is live twice. */
+    static Map<String, String> documents(LuceneStorage storage) throws IOException {
+        try (ShardView view = view(storage)) {
+            return documents(view);
+        }
+    }
+
+    static Map<String, String> documents(ShardView view) throws IOException {
+        Map<String, String> found = new HashMap<>();
+        StoredDocuments stored = new StoredDocuments(view.reader());
+        Bits live = MultiBits.getLiveDocs(view.reader());
+        for (int doc = 0; doc < view.reader().maxDoc(); doc++) {
+            if (live != null && !live.get(doc)) continue;
+            StoredDocument document = stored.read(doc, true);
+            if (found.put(document.id(), new String(document.source(), StandardCharsets.UTF_8)) != null) {
+                throw new AssertionError(document.id() + " is live twice");
+            }
+        }
+        assertThat(view.reader().numDocs()).isEqualTo(found.size());
+        return found;
+    }
+
+    static Set<String> filesIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> !name.endsWith(FileStamp.RECORD_SUFFIX))
+                    .collect(Collectors.toCollection(TreeSet::new));
+        }
+    }
+
+    static void flipBit(Path file, long position) throws IOException {
+        FileTime modified = Files.getLastModifiedTime(file);
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            bytes.seek(position);
+            int value = bytes.read();
+            bytes.seek(position);
+            bytes.write(value ^ 1);
+        }
+        Files.setLastModifiedTime(file, modified);
+    }
+
+    static void truncate(Path file, long length) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(length);
+        }
+    }
+
+    /** Repeats assertions until they pass, for what a background thread brings about. */
+    static void eventually(IORunnable assertions) throws IOException {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        while (true) {
+            try {
+                assertions.run();
+                return;
+            } catch (AssertionError e) {
+                if (System.nanoTime() - deadline > 0) throw e;
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+            }
+        }
+    }
+
+    /** A link that records failures, and admits merges as a test says. */
+    static final class Link extends IndexWarmUp.Unreplicated {
+        final List<Throwable> failures = new CopyOnWriteArrayList<>();
+        volatile Function<List<IndexFile>, CompletableFuture<Void>> onMerge = _ -> CompletableFuture.allOf();
+
+        @Override
+        public CompletableFuture<Void> admitMerge(List<IndexFile> segment) {
+            return onMerge.apply(segment);
+        }
+
+        @Override
+        public void fail(Throwable cause) {
+            failures.add(cause);
+        }
+    }
+}
