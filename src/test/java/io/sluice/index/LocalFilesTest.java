@@ -91,7 +91,7 @@ class LocalFilesTest {
         storage.close(false);
         open();
         assertThat(storage.has(file)).isFalse();
-        assertThat(receive(file, length)).isEqualTo(length / 10 * 9);
+        assertThat(receive(file, length)).isEqualTo(length / 10L * 9);
         assertThat(storage.has(file)).isTrue();
         try (InputStream in = storage.read(file, 10, 500)) {
             assertThat(in.readAllBytes()).isEqualTo(Arrays.copyOfRange(content(length), 10, 510));
