@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
+import io.sluice.common.Wildcards;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

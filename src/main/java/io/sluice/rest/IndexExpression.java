@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.common.SluiceException;
+import io.sluice.common.Wildcards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.common.Failures;
 import io.sluice.common.SluiceException;
+import io.sluice.common.Wildcards;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

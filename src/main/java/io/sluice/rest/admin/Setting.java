@@ -2,8 +2,8 @@ package io.sluice.rest.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
+import io.sluice.common.Wildcards;
 import io.sluice.rest.TimeValues;
-import io.sluice.rest.Wildcards;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package io.sluice.rest;
+package io.sluice.common;
 
 import java.util.Collection;
 
