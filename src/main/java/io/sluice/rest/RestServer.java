@@ -15,6 +15,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class RestServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RestServer.class);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final AtomicInteger SERVERS = new AtomicInteger();
     private static final Duration SHUTDOWN_GRACE = Duration.ofSeconds(10);
 
     /**
@@ -91,8 +94,11 @@ public final class RestServer implements AutoCloseable {
             throws IOException {
         RestServer server = new RestServer(options, routes, registry, ready);
         HttpServerOptions http = httpOptions(options);
+        SocketAddress address = options.port() == 0
+                ? SocketAddress.sharedRandomPort(SERVERS.incrementAndGet(), options.host())
+                : SocketAddress.inetSocketAddress(options.port(), options.host());
         // Each instance gets an event loop, and Vert.x deals the port's connections out among them.
-        Supplier<Deployable> listener = () -> context -> server.listen(context, http);
+        Supplier<Deployable> listener = () -> context -> server.listen(context, http, address);
         try {
             vertx.deployVerticle(listener, new DeploymentOptions().setInstances(Math.min(CORES, 16)))
                     .toCompletionStage()
@@ -107,9 +113,6 @@ public final class RestServer implements AutoCloseable {
 
     private static HttpServerOptions httpOptions(Options options) {
         HttpServerOptions http = new HttpServerOptions()
-                .setHost(options.host())
-                // With a negative port, the instances share one free port.
-                .setPort(options.port() == 0 ? -1 : options.port())
                 .setAcceptBacklog(4096)
                 .setTcpKeepAlive(true)
                 .setHttp2ClearTextEnabled(false)
@@ -124,12 +127,12 @@ public final class RestServer implements AutoCloseable {
                 : http.setSsl(true).setUseAlpn(false).setKeyCertOptions(security.keyCertOptions());
     }
 
-    private Future<?> listen(Context context, HttpServerOptions options) {
+    private Future<?> listen(Context context, HttpServerOptions options, SocketAddress address) {
         return context.owner()
                 .createHttpServer(options)
                 .requestHandler(request -> handle(context, request))
                 .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure))
-                .listen()
+                .listen(address)
                 .onSuccess(listeners::add);
     }
 
