@@ -3,6 +3,7 @@ package io.sluice.write;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import java.util.LinkedHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ final class DeleteMarkers {
     /** Oldest first. */
     private final LinkedHashMap<String, Marker> markers = new LinkedHashMap<>();
 
-    private long heapBytes;
+    private final AtomicLong heapBytes = new AtomicLong();
 
     private record Marker(Revision revision, long madeMillis) {}
 
@@ -28,18 +29,19 @@ final class DeleteMarkers {
 
     /** Takes note of a write: a delete leaves a marker, and anything else removes it. */
     void record(Document written, long nowMillis) {
-        if (markers.remove(written.id()) != null) heapBytes -= heapBytes(written.id());
+        if (markers.remove(written.id()) != null) heapBytes.addAndGet(-heapBytes(written.id()));
         if (written.deleted()) put(written.id(), new Marker(written.revision(), nowMillis));
     }
 
     void expire(long nowMillis) {
         while (!markers.isEmpty() && nowMillis - markers.firstEntry().getValue().madeMillis() >= KEEP_MILLIS) {
-            heapBytes -= heapBytes(markers.pollFirstEntry().getKey());
+            heapBytes.addAndGet(-heapBytes(markers.pollFirstEntry().getKey()));
         }
     }
 
+    /** Any thread may ask. */
     long heapBytes() {
-        return heapBytes;
+        return heapBytes.get();
     }
 
     /** Stores ages, since clocks of different machines cannot be compared. Time without a primary does not count. */
@@ -59,7 +61,7 @@ final class DeleteMarkers {
 
     private void put(String id, Marker marker) {
         markers.put(id, marker);
-        heapBytes += heapBytes(id);
+        heapBytes.addAndGet(heapBytes(id));
     }
 
     private static long heapBytes(String id) {

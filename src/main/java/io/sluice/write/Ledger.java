@@ -51,12 +51,16 @@ final class Ledger {
                     "log record " + record.number() + " follows " + lastRecord + ": some are missing");
         }
         lastRecord = record.number();
-        mappingVersion = Math.max(mappingVersion, record.mappingVersion());
+        usedMapping(record.mappingVersion());
         receipts.add(record.stamp(), record.receipt(), nowMillis);
         for (Document document : record.written()) {
             markers.record(document, nowMillis);
             maxSeqNo = document.revision().seqNo();
         }
+    }
+
+    void usedMapping(long version) {
+        mappingVersion = Math.max(mappingVersion, version);
     }
 
     void expire(long nowMillis) {

@@ -31,6 +31,11 @@ public sealed interface Outcome {
     /** With a status under 500 the operation was not applied, and never will be. */
     record Failed(SluiceException cause) implements Outcome {}
 
+    /** Whether overload kept it from being applied. */
+    default boolean isRefusal() {
+        return this instanceof Failed failed && failed.cause().status() == 429;
+    }
+
     static Outcome readFrom(Decoder in) {
         return switch (in.count()) {
             case 0 -> new Written(in.choice(Result.values()), Revision.readFrom(in), in.optional(Decoder::bytes));

@@ -193,6 +193,8 @@ public final class WriteRouter implements AutoCloseable {
                 if (reply instanceof ShardReply.Done done) {
                     for (Outcome outcome : done.outcomes()) outcomes[positions.get(answered++)] = outcome;
                     maxSeqNo = done.maxSeqNo();
+                    if (done.outcomes().getLast() instanceof Outcome.Failed last && last.isRefusal())
+                        failRest(0, last.cause());
                 } else {
                     failRest(batch.size(), (SluiceException) failure);
                 }
