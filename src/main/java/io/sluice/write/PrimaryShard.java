@@ -232,7 +232,7 @@ final class PrimaryShard implements Primary {
     ShardStats stats(int forcedMerges) {
         try (ShardView published = storage.acquire()) {
             return counts.stats(
-                    published, Math.max(forcedMerges, writer.mergeStats().running()));
+                    published, Math.max(forcedMerges, writer.mergeStats().current()));
         }
     }
 
