@@ -39,7 +39,11 @@ final class Replay {
         try {
             documents.store(
                     document,
-                    source == null ? List.of() : DocumentParser.parseLenient(mapping.schema(), document.id(), source),
+                    source == null
+                            ? List.of()
+                            : ((io.sluice.mapping.ParsedDocument.Fields)
+                                            DocumentParser.parse(mapping.schema(), document.id(), source))
+                                    .fields(),
                     false);
         } catch (RuntimeException e) {
             LOG.warn(
