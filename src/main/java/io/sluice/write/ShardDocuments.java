@@ -102,11 +102,11 @@ final class ShardDocuments {
     /** Only after the reader shows them, so that {@link #find} always has one or the other. */
     private void forgetThrough(long seqNo) {
         writerBytes = 0;
-        for (Document document : unflushed.values()) {
-            if (document.revision().seqNo() <= seqNo && unflushed.remove(document.id(), document)) {
+        unflushed.forEach((id, document) -> {
+            if (document.revision().seqNo() <= seqNo && unflushed.remove(id, document)) {
                 unflushedBytes.addAndGet(-heapBytes(document));
             }
-        }
+        });
     }
 
     /** The heap that a flush would free. */
