@@ -1,0 +1,24 @@
+package io.sluice.write;
+
+import io.sluice.catalog.IndexMetadata;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class RoutingTest {
+    @Test
+    void hashesAsOpenSearchDoes() {
+        assertThat(Routing.hash("hell")).isEqualTo(0x5a0cb7c3);
+        assertThat(Routing.hash("hello")).isEqualTo(0xd7c31989);
+        assertThat(Routing.hash("The quick brown fox jumps over the lazy dog")).isEqualTo(0xe07db09c);
+    }
+
+    @Test
+    void spreadsKeysOverEveryShard() {
+        for (int shards : new int[] {1, 5, 16, 400, 1024}) {
+            IndexMetadata index = new FakeCatalog(shards, "{}").index();
+            assertThat(IntStream.range(0, 20_000).map(i -> Routing.shardOf(index, "seller-" + i)).distinct().sorted().toArray())
+                    .isEqualTo(IntStream.range(0, shards).toArray());
+        }
+    }
+}
