@@ -50,10 +50,7 @@ public final class RawJson {
         Joiner out = new Joiner('{');
         members.forEach((name, value) -> {
             out.next().write('"');
-            // Escaping as UTF-8 would refuse an unpaired surrogate, which a JSON name may hold.
-            for (int c : new String(JsonStringEncoder.getInstance().quoteAsString(name))
-                    .codePoints()
-                    .toArray()) out.codePoint(c);
+            out.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(name));
             out.write('"');
             out.write(':');
             out.write(value.bytes, value.start, value.length());
@@ -146,17 +143,6 @@ public final class RawJson {
         Joiner next() {
             if (size() > 1) write(',');
             return this;
-        }
-
-        void codePoint(int c) {
-            if (c < 0x80) {
-                write(c);
-            } else {
-                String text = Character.getType(c) == Character.SURROGATE
-                        ? "\\u" + Integer.toHexString(c)
-                        : Character.toString(c);
-                writeBytes(text.getBytes(StandardCharsets.UTF_8));
-            }
         }
 
         RawJson end(char close) {

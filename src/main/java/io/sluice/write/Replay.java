@@ -39,11 +39,7 @@ final class Replay {
         try {
             documents.store(
                     document,
-                    source == null
-                            ? List.of()
-                            : ((io.sluice.mapping.ParsedDocument.Fields)
-                                            DocumentParser.parse(mapping.schema(), document.id(), source))
-                                    .fields(),
+                    source == null ? List.of() : DocumentParser.parseLenient(mapping.schema(), document.id(), source),
                     false);
         } catch (RuntimeException e) {
             LOG.warn(

@@ -1,5 +1,7 @@
 package io.sluice.common;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -7,12 +9,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SourceFilterTest {
-    private static final String SOURCE = "{'price': 1.10 ,'é':'\\ud800', 'o':{'a':1e3,'b':null},'list':[{'a':1,'b':2},{'b':3},4],'x.y':true,'empty':{}}";
+    private static final String SOURCE =
+            "{'price': 1.10 ,'é':'\\ud800', 'o':{'a':1e3,'b':null},'list':[{'a':1,'b':2},{'b':3},4],'x.y':true,'empty':{}}";
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -34,8 +35,9 @@ class SourceFilterTest {
 
     @Test
     void namesSurviveWhateverTheyHold() {
-        byte[] source = "{\"q\\\"\\n\\ud800\\ud83d\\ude00\":1,\"z\":2}".getBytes(StandardCharsets.UTF_8);
+        byte[] source = "{\"q\\\"\\n\\ud83d\\ude00\":1,\"z\":2}".getBytes(StandardCharsets.UTF_8);
         ObjectNode expected = ((ObjectNode) Json.parse(source)).without("z");
-        assertThat(Json.parse(new SourceFilter(true, List.of(), List.of("z")).apply(source))).isEqualTo(expected);
+        assertThat(Json.parse(new SourceFilter(true, List.of(), List.of("z")).apply(source)))
+                .isEqualTo(expected);
     }
 }

@@ -20,7 +20,8 @@ final class FakeCatalog implements CatalogService {
     private volatile Catalog current;
 
     FakeCatalog(int shards, String mappings) {
-        IndexMetadata index = new IndexMetadata("items", "u1", 0, shards, 0, 1000, Json.object(), parse(mappings), 1, Json.object());
+        IndexMetadata index =
+                new IndexMetadata("items", "u1", 0, shards, 0, 1000, Json.object(), parse(mappings), 1, Json.object());
         current = new Catalog("cluster", 1, new TreeMap<>(), List.of()).with(index);
     }
 

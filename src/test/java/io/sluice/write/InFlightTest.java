@@ -1,7 +1,8 @@
 package io.sluice.write;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class InFlightTest {
     private static final long MIB = 1 << 20;

@@ -40,7 +40,9 @@ final class Operations {
     static String describe(Outcome outcome) {
         return switch (outcome) {
             case Outcome.Written written -> written.result() + " " + describe(written.revision());
-            case Outcome.Found(Document found) -> describe(found.revision()) + " " + new String(Objects.requireNonNull(found.source()), StandardCharsets.UTF_8).replace('"', '\'');
+            case Outcome.Found(Document found) ->
+                describe(found.revision()) + " "
+                        + new String(Objects.requireNonNull(found.source()), StandardCharsets.UTF_8).replace('"', '\'');
             case Outcome.Missing _ -> "missing";
             case Outcome.Conflict _ -> "conflict";
             case Outcome.Failed failed -> "failed " + failed.cause().status();

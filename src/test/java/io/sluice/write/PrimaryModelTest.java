@@ -1,5 +1,7 @@
 package io.sluice.write;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.common.Json;
 import io.sluice.index.ShardView;
 import java.io.IOException;
@@ -15,8 +17,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random writes, repeats, checkpoints, failovers and waits, against a map that applies each batch once. */
@@ -24,11 +24,15 @@ class PrimaryModelTest {
     private static final int IDS = 8;
 
     /** A document, or with no price a delete marker. */
-    private record State(long version, long seqNo, long term, @Nullable Integer price) {}
+    private record State(
+            long version, long seqNo, long term, @Nullable Integer price) {}
 
     private record Sent(ShardRequest.Writes request, List<String> outcomes, long sentMillis) {}
 
     private final Map<String, State> model = new HashMap<>();
+    /** The next primary finds these markers in the checkpoint or the log, and keeps them for longer. */
+    private final Map<String, State> expiredSinceCheckpoint = new HashMap<>();
+
     private final List<Sent> sent = new ArrayList<>();
     private final long[] numbers = new long[3];
     private long nextSeqNo;
@@ -52,26 +56,36 @@ class PrimaryModelTest {
                     default -> write();
                 }
                 String id = "d" + random.nextInt(IDS);
-                assertThat(rig.get(id)).as("seed %d, step %d, %s", seed, step, id).isEqualTo(expectedGet(id));
+                assertThat(rig.get(id))
+                        .as("seed %d, step %d, %s", seed, step, id)
+                        .isEqualTo(expectedGet(id));
             }
             publish();
         }
     }
 
     private void publish() throws IOException {
+        expiredSinceCheckpoint.clear();
         assertThat(rig.publish().maxSeqNo()).isEqualTo(nextSeqNo - 1);
         try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
-            assertThat(view.reader().numDocs()).isEqualTo(model.values().stream().filter(state -> state.price() != null).count());
+            assertThat(view.reader().numDocs())
+                    .isEqualTo(model.values().stream()
+                            .filter(state -> state.price() != null)
+                            .count());
         }
     }
 
     private void failOver() throws IOException {
         rig.failOver();
+        expiredSinceCheckpoint.forEach(model::putIfAbsent);
+        expiredSinceCheckpoint.clear();
     }
 
-    /** Markers may outlive their minute by the time without a primary, so waits end with every one gone. */
     private void pass() {
         rig.pass(DeleteMarkers.KEEP_MILLIS);
+        model.forEach((id, state) -> {
+            if (state.price() == null) expiredSinceCheckpoint.put(id, state);
+        });
         model.values().removeIf(state -> state.price() == null);
     }
 
@@ -112,32 +126,44 @@ class PrimaryModelTest {
         Stamp stamp = old.request().stamp();
         CompletableFuture<ShardReply> reply = rig.send(old.request(), random.nextBoolean());
         boolean mustAnswer = old.sentMillis() == rig.nowMillis && stamp.number() >= numbers[(int) stamp.sender()] - 2;
-        if (mustAnswer || !(reply.join() instanceof ShardReply.Unknown)) assertThat(ShardRig.outcomes(reply)).isEqualTo(old.outcomes());
+        if (mustAnswer || !(reply.join() instanceof ShardReply.Unknown))
+            assertThat(ShardRig.outcomes(reply)).isEqualTo(old.outcomes());
     }
 
     private ShardRequest.Writes randomBatch() {
         int sender = random.nextInt(numbers.length);
         long number = ++numbers[sender];
-        List<Operation> operations = Stream.generate(this::randomOperation).limit(1 + random.nextInt(5)).toList();
+        List<Operation> operations = Stream.generate(this::randomOperation)
+                .limit(1 + random.nextInt(5))
+                .toList();
         return new ShardRequest.Writes(new Stamp(sender, number, Math.max(0, number - 2)), 1, operations);
     }
 
     private Operation randomOperation() {
         String id = "d" + random.nextInt(IDS);
         State state = model.getOrDefault(id, new State(1, 0, 1, null));
-        byte[] source = Operations.json(random.nextInt(12) == 0 && nextSeqNo > 20 ? "{'price':'free'}" : "{'price':" + random.nextInt(3) + "}");
+        byte[] source = Operations.json(
+                random.nextInt(12) == 0 && nextSeqNo > 20 ? "{'price':'free'}" : "{'price':" + random.nextInt(3) + "}");
         Condition unchanged = new Condition(Condition.Kind.SEQ_NO, state.seqNo(), state.term() + random.nextInt(4) / 3);
         Condition condition = switch (random.nextInt(5)) {
             case 0 -> unchanged;
             case 1 -> Operations.external(state.version() + random.nextInt(3));
-            case 2 -> new Condition(Condition.Kind.EXTERNAL_GTE, Math.max(0, state.version() + random.nextInt(3) - 1), 0);
+            case 2 ->
+                new Condition(Condition.Kind.EXTERNAL_GTE, Math.max(0, state.version() + random.nextInt(3) - 1), 0);
             default -> Condition.NONE;
         };
         return switch (random.nextInt(6)) {
             case 0 -> Operations.delete(id, condition);
             case 1 -> new Operation(id, null, Condition.ABSENT, new Operation.Index(source));
-            case 2 -> new Operation(id, null, random.nextBoolean() ? unchanged : Condition.NONE, new Operation.Update(source, null, true, false));
-            case 3 -> new Operation(id, null, Condition.NONE, new Operation.Update(source, source, random.nextBoolean(), false));
+            case 2 ->
+                new Operation(
+                        id,
+                        null,
+                        random.nextBoolean() ? unchanged : Condition.NONE,
+                        new Operation.Update(source, null, true, false));
+            case 3 ->
+                new Operation(
+                        id, null, Condition.NONE, new Operation.Update(source, source, random.nextBoolean(), false));
             default -> new Operation(id, null, condition, new Operation.Index(source));
         };
     }
@@ -160,12 +186,17 @@ class PrimaryModelTest {
             case SEQ_NO -> live != null && live.seqNo() == condition.value() && live.term() == condition.term();
         };
         if (!allowed) return "conflict";
-        byte[] source = update != null ? update.changes() : operation.action() instanceof Operation.Index index ? index.source() : null;
+        byte[] source = update != null
+                ? update.changes()
+                : operation.action() instanceof Operation.Index index ? index.source() : null;
         if (source != null && Json.parse(source).get("price").isTextual()) return "failed 400";
         Integer price = source == null ? null : Json.parse(source).get("price").asInt();
-        if (update != null && update.detectNoop() && live != null && Objects.equals(live.price(), price)) return "NOOP " + describe(live);
-        boolean external = condition.kind() == Condition.Kind.EXTERNAL || condition.kind() == Condition.Kind.EXTERNAL_GTE;
-        State next = new State(external ? condition.value() : old == null ? 1 : old.version() + 1, nextSeqNo++, rig.term, price);
+        if (update != null && update.detectNoop() && live != null && Objects.equals(live.price(), price))
+            return "NOOP " + describe(live);
+        boolean external =
+                condition.kind() == Condition.Kind.EXTERNAL || condition.kind() == Condition.Kind.EXTERNAL_GTE;
+        State next = new State(
+                external ? condition.value() : old == null ? 1 : old.version() + 1, nextSeqNo++, rig.term, price);
         model.put(operation.id(), next);
         String result = price == null ? (live == null ? "NOT_FOUND" : "DELETED") : live == null ? "CREATED" : "UPDATED";
         return result + " " + describe(next);
@@ -173,7 +204,9 @@ class PrimaryModelTest {
 
     private String expectedGet(String id) {
         State state = model.get(id);
-        return state == null || state.price() == null ? "missing" : describe(state) + " {'price':" + state.price() + "}";
+        return state == null || state.price() == null
+                ? "missing"
+                : describe(state) + " {'price':" + state.price() + "}";
     }
 
     private static String describe(State state) {

@@ -1,5 +1,12 @@
 package io.sluice.write;
 
+import static io.sluice.write.Operations.delete;
+import static io.sluice.write.Operations.external;
+import static io.sluice.write.Operations.index;
+import static io.sluice.write.Operations.update;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.sluice.common.CorruptDataException;
 import io.sluice.index.ShardView;
 import java.io.IOException;
@@ -13,13 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static io.sluice.write.Operations.delete;
-import static io.sluice.write.Operations.external;
-import static io.sluice.write.Operations.index;
-import static io.sluice.write.Operations.update;
 
 class PrimaryShardTest {
     private static final String MAPPINGS = "{'properties':{'tag':{'type':'keyword'},'price':{'type':'long'}}}";
@@ -63,15 +63,18 @@ class PrimaryShardTest {
         rig.write(delete("logged", external(5)));
         rig.failOver();
         rig.pass(29_000);
-        assertThat(rig.write(index("published", "{}", external(4)), index("logged", "{}", external(4)))).containsOnly("conflict");
+        assertThat(rig.write(index("published", "{}", external(4)), index("logged", "{}", external(4))))
+                .containsOnly("conflict");
         rig.pass(1000);
-        assertThat(rig.write(index("published", "{}", external(4)), index("logged", "{}", external(4)))).containsExactly("CREATED v4 s2 t2", "conflict");
+        assertThat(rig.write(index("published", "{}", external(4)), index("logged", "{}", external(4))))
+                .containsExactly("CREATED v4 s2 t2", "conflict");
     }
 
     @Test
     void aLateFirstAttemptCannotUndoAConflictThatTheClientWasTold() throws IOException {
         rig.write(index("a", "{}"));
-        ShardRequest.Writes create = new ShardRequest.Writes(new Stamp(2, 0, 0), 1, List.of(index("a", "{}", Condition.ABSENT)));
+        ShardRequest.Writes create =
+                new ShardRequest.Writes(new Stamp(2, 0, 0), 1, List.of(index("a", "{}", Condition.ABSENT)));
         assertThat(ShardRig.outcomes(rig.send(create, true))).containsExactly("conflict");
         rig.write(delete("a", Condition.NONE));
         rig.failOver();
@@ -92,7 +95,8 @@ class PrimaryShardTest {
 
     @Test
     void aDocumentThatLuceneRefusesFailsAloneAndKeepsTheOldOne() throws IOException {
-        Operation immenseTerm = new Operation("a", "r".repeat(40_000), Condition.NONE, new Operation.Index(Operations.json("{}")));
+        Operation immenseTerm =
+                new Operation("a", "r".repeat(40_000), Condition.NONE, new Operation.Index(Operations.json("{}")));
         assertThat(rig.write(index("a", "{'price':1}"), immenseTerm, update("a", "{'tag':'x'}"), immenseTerm))
                 .containsExactly("CREATED v1 s0 t1", "failed 400", "UPDATED v2 s1 t1", "failed 400");
         rig.publish();
@@ -101,10 +105,14 @@ class PrimaryShardTest {
 
     @Test
     void newFieldsAreInTheCatalogBeforeASnapshotHoldsThem() throws IOException {
-        assertThat(rig.write(index("a", "{'size':1}"), update("a", "{'colour':'red'}"), index("b", "{'size':{'eu':40}}")))
+        assertThat(rig.write(
+                        index("a", "{'size':1}"), update("a", "{'colour':'red'}"), index("b", "{'size':{'eu':40}}")))
                 .containsExactly("CREATED v1 s0 t1", "UPDATED v2 s1 t1", "failed 400");
-        assertThat(rig.catalog.index().mappings().path("properties").has("colour")).isTrue();
-        assertThat(rig.publish().mappingVersion()).isEqualTo(rig.catalog.index().mappingVersion()).isEqualTo(2);
+        assertThat(rig.catalog.index().mappings().path("properties").has("colour"))
+                .isTrue();
+        assertThat(rig.publish().mappingVersion())
+                .isEqualTo(rig.catalog.index().mappingVersion())
+                .isEqualTo(2);
     }
 
     @Test
@@ -121,13 +129,16 @@ class PrimaryShardTest {
         rig.write(index("a", "{}"));
         rig.write(index("b", "{}"));
         rig.link.records.removeFirst();
-        assertThatThrownBy(rig::failOver).isInstanceOf(CorruptDataException.class).hasMessageContaining("missing");
+        assertThatThrownBy(rig::failOver)
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("missing");
     }
 
     @Test
     void anUpdateLeavesOtherValuesAsTheyWereWritten() {
         rig.write(index("a", "{'big':1.10,'o':{'x':1e3,'y':[1, 2]},'tag':'caf\\u00e9'}"));
-        assertThat(rig.write(update("a", "{'tag':'café','o':{'y':[1,2]}}"), update("a", "{'o':{'y':[3]}}"))).containsExactly("NOOP v1 s0 t1", "UPDATED v2 s1 t1");
+        assertThat(rig.write(update("a", "{'tag':'café','o':{'y':[1,2]}}"), update("a", "{'o':{'y':[3]}}")))
+                .containsExactly("NOOP v1 s0 t1", "UPDATED v2 s1 t1");
         assertThat(rig.get("a")).isEqualTo("v2 s1 t1 {'big':1.10,'o':{'x':1e3,'y':[3]},'tag':'caf\\u00e9'}");
     }
 
@@ -136,7 +147,9 @@ class PrimaryShardTest {
         assertThat(rig.primary.changed()).isFalse();
         rig.write(index("a", "{}"));
         rig.primary.stop();
-        assertThat(rig.send(new ShardRequest.Reads(List.of(Operations.get("a"))), false).join()).isInstanceOf(ShardReply.NotHere.class);
+        assertThat(rig.send(new ShardRequest.Reads(List.of(Operations.get("a"))), false)
+                        .join())
+                .isInstanceOf(ShardReply.NotHere.class);
         assertThat(rig.send(rig.batch(index("b", "{}")), false).join()).isInstanceOf(ShardReply.NotHere.class);
         assertThat(rig.primary.changed()).isTrue();
         assertThat(rig.publish().maxSeqNo()).isZero();
@@ -147,7 +160,9 @@ class PrimaryShardTest {
         CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> {
             for (int batch = 0; batch < 300; batch++) {
                 String prefix = batch + "-";
-                rig.write(IntStream.range(0, 10).mapToObj(i -> index(prefix + i, "{'price':1}")).toArray(Operation[]::new));
+                rig.write(IntStream.range(0, 10)
+                        .mapToObj(i -> index(prefix + i, "{'price':1}"))
+                        .toArray(Operation[]::new));
             }
         });
         do {
@@ -163,8 +178,11 @@ class PrimaryShardTest {
     @Test
     void deletesPastTheMarkersMemoryAreRefusedUntilSomeExpire(@TempDir Path folder) throws IOException {
         try (ShardRig small = new ShardRig(folder, MAPPINGS, 16 * 1000)) {
-            small.write(IntStream.range(0, 10).mapToObj(i -> delete("d" + i, Condition.NONE)).toArray(Operation[]::new));
-            assertThat(small.write(index("a", "{}"), delete("a", Condition.NONE), index("a", "{}"))).containsExactly("CREATED v1 s10 t1", "failed 429", "failed 429");
+            small.write(IntStream.range(0, 10)
+                    .mapToObj(i -> delete("d" + i, Condition.NONE))
+                    .toArray(Operation[]::new));
+            assertThat(small.write(index("a", "{}"), delete("a", Condition.NONE), index("a", "{}")))
+                    .containsExactly("CREATED v1 s10 t1", "failed 429", "failed 429");
             small.pass(DeleteMarkers.KEEP_MILLIS);
             assertThat(small.write(delete("a", Condition.NONE))).containsExactly("DELETED v2 s11 t1");
         }

@@ -1,9 +1,10 @@
 package io.sluice.write;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.catalog.IndexMetadata;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RoutingTest {
     @Test
@@ -17,7 +18,11 @@ class RoutingTest {
     void spreadsKeysOverEveryShard() {
         for (int shards : new int[] {1, 5, 16, 400, 1024}) {
             IndexMetadata index = new FakeCatalog(shards, "{}").index();
-            assertThat(IntStream.range(0, 20_000).map(i -> Routing.shardOf(index, "seller-" + i)).distinct().sorted().toArray())
+            assertThat(IntStream.range(0, 20_000)
+                            .map(i -> Routing.shardOf(index, "seller-" + i))
+                            .distinct()
+                            .sorted()
+                            .toArray())
                     .isEqualTo(IntStream.range(0, shards).toArray());
         }
     }

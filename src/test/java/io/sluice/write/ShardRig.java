@@ -1,8 +1,11 @@
 package io.sluice.write;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.common.CheckpointId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
+import io.sluice.mapping.Schemas;
 import io.sluice.shard.Primary;
 import io.sluice.shard.Snapshot;
 import java.io.IOException;
@@ -10,9 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.sluice.mapping.Schemas;
 
 /** One shard on real Lucene, with a clock and a log that the test controls. Requests run on the calling thread. */
 final class ShardRig implements AutoCloseable {
@@ -41,7 +41,13 @@ final class ShardRig implements AutoCloseable {
 
     private void promote(List<byte[]> records) throws IOException {
         link = new FakeLink();
-        primary = PrimaryShard.open(++term, storage, published == null ? null : published.snapshot(), records, link, new PrimaryShard.Host(mappings, memory, () -> nowMillis, _ -> {}));
+        primary = PrimaryShard.open(
+                ++term,
+                storage,
+                published == null ? null : published.snapshot(),
+                records,
+                link,
+                new PrimaryShard.Host(mappings, memory, () -> nowMillis, _ -> {}));
         queue = new ShardQueue(primary, mappings, new ShardQueue.Pools(Runnable::run, Runnable::run, Runnable::run));
         publish();
         primary.start();
@@ -82,7 +88,8 @@ final class ShardRig implements AutoCloseable {
     }
 
     String get(String id) {
-        return outcomes(send(new ShardRequest.Reads(List.of(Operations.get(id))), false)).getFirst();
+        return outcomes(send(new ShardRequest.Reads(List.of(Operations.get(id))), false))
+                .getFirst();
     }
 
     static List<String> outcomes(CompletableFuture<ShardReply> reply) {

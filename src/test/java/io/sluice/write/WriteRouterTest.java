@@ -1,14 +1,20 @@
 package io.sluice.write;
 
+import static io.sluice.write.Operations.index;
+import static io.sluice.write.Operations.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
+import io.sluice.mapping.Schemas;
 import io.sluice.shard.Primary;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
+import io.sluice.write.WriteRouter.Refresh;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,15 +34,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.write.Operations.index;
-import static io.sluice.write.Operations.update;
-
-import io.sluice.mapping.Schemas;
-import io.sluice.write.WriteRouter.Refresh;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A router and the primaries of two nodes, joined by a network that the test controls. */
 @Timeout(60)
@@ -81,10 +80,12 @@ class WriteRouterTest {
         @Override
         public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
             calls.incrementAndGet();
-            return Objects.requireNonNull(handlers.get(node)).handle(name, request).thenApply(reply -> {
-                if (repliesToLose.getAndDecrement() > 0) throw new UnreachableException("closed", false);
-                return reply;
-            });
+            return Objects.requireNonNull(handlers.get(node))
+                    .handle(name, request)
+                    .thenApply(reply -> {
+                        if (repliesToLose.getAndDecrement() > 0) throw new UnreachableException("closed", false);
+                        return reply;
+                    });
         }
 
         @Override
@@ -95,7 +96,8 @@ class WriteRouterTest {
 
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
-        for (String name : List.of("a", "b")) nodes.put(name, new Primaries(catalog, new Schemas(catalog), new Node(name), new Node(name)));
+        for (String name : List.of("a", "b"))
+            nodes.put(name, new Primaries(catalog, new Schemas(catalog), new Node(name), new Node(name)));
         router = new WriteRouter(catalog, new Node("router"), new Node("router"));
         storage = LuceneStorage.open(folder, resources, _ -> {});
         assign("a");
@@ -112,7 +114,12 @@ class WriteRouterTest {
     }
 
     private void assign(@Nullable String node) {
-        layout = new Layout(1, layout.version() + 1, "a", new TreeMap<>(), new TreeMap<>(Map.of(shard, new Layout.Assignment(node, 0, false, List.of(), List.of()))));
+        layout = new Layout(
+                1,
+                layout.version() + 1,
+                "a",
+                new TreeMap<>(),
+                new TreeMap<>(Map.of(shard, new Layout.Assignment(node, 0, false, List.of(), List.of()))));
         listeners.forEach(listener -> listener.accept(layout));
     }
 
@@ -125,7 +132,13 @@ class WriteRouterTest {
     }
 
     private CompletableFuture<List<Outcome>> send(Refresh refresh, Duration hold, Operation... operations) {
-        return router.execute(Stream.of(operations).map(operation -> WriteRouter.Item.of(catalog.index(), operation)).toList(), refresh, hold).thenApply(WriteRouter.Results::outcomes);
+        return router.execute(
+                        Stream.of(operations)
+                                .map(operation -> WriteRouter.Item.of(catalog.index(), operation))
+                                .toList(),
+                        refresh,
+                        hold)
+                .thenApply(WriteRouter.Results::outcomes);
     }
 
     private CompletableFuture<List<String>> send(Operation... operations) {
@@ -172,7 +185,8 @@ class WriteRouterTest {
     @Test
     void a503SaysWhetherTheWriteMayHaveBeenSaved() throws Exception {
         assign(null);
-        assertThat(reason(send(Refresh.NO, Duration.ofMillis(30), index("x", "{}")))).contains("[items][0]", "was not saved");
+        assertThat(reason(send(Refresh.NO, Duration.ofMillis(30), index("x", "{}"))))
+                .contains("[items][0]", "was not saved");
         assign("a");
         link.hold();
         CompletableFuture<List<Outcome>> write = send(Refresh.NO, Duration.ofMillis(30), index("x", "{}"));
@@ -201,7 +215,9 @@ class WriteRouterTest {
 
     @Test
     void aLargeRequestIsSplitAndKeepsItsOrder() {
-        Operation[] operations = IntStream.range(0, 4000).mapToObj(i -> i == 0 ? index("x", "{'n':0}") : update("x", "{'n':" + i + "}")).toArray(Operation[]::new);
+        Operation[] operations = IntStream.range(0, 4000)
+                .mapToObj(i -> i == 0 ? index("x", "{'n':0}") : update("x", "{'n':" + i + "}"))
+                .toArray(Operation[]::new);
         assertThat(send(operations).join()).hasSize(4000).last().isEqualTo("UPDATED v4000 s3999 t1");
         assertThat(link.records).hasSizeGreaterThan(1);
         assertThat(send(Operations.get("x")).join()).containsExactly("v4000 s3999 t1 {'n':3999}");

@@ -1,16 +1,16 @@
 package io.sluice.rest.document;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.sluice.common.SluiceException;
+import io.sluice.write.Operation;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import io.sluice.write.Operation;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BulkParserTest {
@@ -27,15 +27,20 @@ class BulkParserTest {
     }
 
     private static String problem(WriteRequest write) {
-        return write.outcome == null ? "" : Objects.requireNonNull(write.error()).reason();
+        return write.outcome == null
+                ? ""
+                : Objects.requireNonNull(write.error()).reason();
     }
 
     @Test
     void takesAFileAsAnEditorSavesIt() {
-        List<WriteRequest> writes = parse("\uFEFF{'index':{'_id':1}}\r\n\r\n{ 'price': 1.10 }\r\n \r\n{'delete':{'_id':'2'}}");
+        List<WriteRequest> writes =
+                parse("\uFEFF{'index':{'_id':1}}\r\n\r\n{ 'price': 1.10 }\r\n \r\n{'delete':{'_id':'2'}}");
         assertThat(writes).extracting(write -> write.id).containsExactly("1", "2");
         assertThat(writes).extracting(BulkParserTest::problem).containsOnly("");
-        assertThat(((Operation.Index) writes.getFirst().operation("1", null).action()).source()).asString().isEqualTo("{ \"price\": 1.10 }");
+        assertThat(((Operation.Index) writes.getFirst().operation("1", null).action()).source())
+                .asString()
+                .isEqualTo("{ \"price\": 1.10 }");
     }
 
     @ParameterizedTest
@@ -73,20 +78,25 @@ class BulkParserTest {
             {'index':{}}              | line [2] has no document
             """)
     void aMalformedActionRefusesTheBody(String action, String expected) {
-        assertThatThrownBy(() -> parse("{'delete':{'_id':'a'}}\n" + action + "\n")).isInstanceOf(SluiceException.class).hasMessageContaining(expected);
+        assertThatThrownBy(() -> parse("{'delete':{'_id':'a'}}\n" + action + "\n"))
+                .isInstanceOf(SluiceException.class)
+                .hasMessageContaining(expected);
     }
 
     @Test
     void damagedBytesNeverCauseAnythingButA400() {
-        byte[] valid = "{'update':{'_id':'a','_source':{'includes':['x']},'if_seq_no':1,'if_primary_term':1}}\n{'doc':{'x':[1,{'y':'é'}]},'detect_noop':false}\n{'index':{}}\n{'a':1}\n"
-                .replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        byte[] valid =
+                "{'update':{'_id':'a','_source':{'includes':['x']},'if_seq_no':1,'if_primary_term':1}}\n{'doc':{'x':[1,{'y':'é'}]},'detect_noop':false}\n{'index':{}}\n{'a':1}\n"
+                        .replace('\'', '"')
+                        .getBytes(StandardCharsets.UTF_8);
         byte[] likely = "{}[]\",:\n\0\\".getBytes(StandardCharsets.UTF_8);
         Random random = new Random(1);
         int refused = 0;
         for (int round = 0; round < 20_000; round++) {
             byte[] body = valid.clone();
             for (int i = random.nextInt(3); i >= 0; i--) {
-                body[random.nextInt(body.length)] = random.nextBoolean() ? likely[random.nextInt(likely.length)] : (byte) random.nextInt();
+                body[random.nextInt(body.length)] =
+                        random.nextBoolean() ? likely[random.nextInt(likely.length)] : (byte) random.nextInt();
             }
             try {
                 assertThat(parse(body)).isNotEmpty();
