@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -50,7 +51,9 @@ public final class Primaries implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("write-expiry").daemon().factory());
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
-    private final Map<CompletableFuture<Boolean>, ShardId> parked = new ConcurrentHashMap<>();
+    private final Set<Parked> parked = ConcurrentHashMap.newKeySet();
+
+    private record Parked(ShardId shard, CompletableFuture<Boolean> woken) {}
 
     public Primaries(CatalogService catalog, Schemas schemas, ClusterView cluster, Transport transport) {
         this.catalog = catalog;
@@ -136,16 +139,17 @@ public final class Primaries implements AutoCloseable {
         if (envelope.request() instanceof ShardRequest.Stats || !isTakingOver(shard))
             return CompletableFuture.completedFuture(true);
         CompletableFuture<Boolean> woken = new CompletableFuture<>();
-        parked.put(woken, shard);
+        Parked entry = new Parked(shard, woken);
+        parked.add(entry);
         if (!isTakingOver(shard)) woken.complete(true);
         return woken.completeOnTimeout(false, MAX_PARK_MILLIS, TimeUnit.MILLISECONDS)
-                .whenComplete((_, _) -> parked.remove(woken));
+                .whenComplete((_, _) -> parked.remove(entry));
     }
 
     private void wakeParked() {
-        parked.forEach((woken, shard) -> {
-            if (!isTakingOver(shard)) woken.complete(true);
-        });
+        for (Parked entry : parked) {
+            if (!isTakingOver(entry.shard())) entry.woken().complete(true);
+        }
     }
 
     private boolean isTakingOver(ShardId shard) {
