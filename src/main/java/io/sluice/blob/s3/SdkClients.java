@@ -22,7 +22,6 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 final class SdkClients {
     private SdkClients() {}
 
-    /** A connection pool whose requests the current {@link Call} can abort. */
     static SdkHttpClient http(S3Settings settings) {
         Apache5HttpClient.Builder builder = Apache5HttpClient.builder()
                 .maxConnections(settings.maxConnections())
@@ -33,20 +32,7 @@ final class SdkClients {
                 .expectContinueEnabled(false);
         Path trustedCa = settings.trustedCa();
         if (trustedCa != null) builder.tlsTrustManagersProvider(() -> TrustedCertificates.read(trustedCa));
-        SdkHttpClient pool = builder.build();
-        return new SdkHttpClient() {
-            @Override
-            public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
-                ExecutableHttpRequest prepared = pool.prepareRequest(request);
-                Call.current().abortWith(prepared);
-                return prepared;
-            }
-
-            @Override
-            public void close() {
-                pool.close();
-            }
-        };
+        return new CallConnections(builder.build());
     }
 
     /** One client for each partition. */

@@ -21,6 +21,7 @@ import software.amazon.awssdk.http.auth.aws.internal.signer.CredentialScope;
 import software.amazon.awssdk.http.auth.aws.internal.signer.V4Properties;
 import software.amazon.awssdk.http.auth.aws.internal.signer.V4RequestSigner;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
  * Checks Signature Version 4 by signing the request again. It uses the SDK's inner signer, since the public one
@@ -79,7 +80,8 @@ public final class Authenticator {
                 .protocol("https")
                 .host(String.valueOf(exchange.header("Host")))
                 .method(SdkHttpMethod.fromValue(exchange.method()))
-                .encodedPath(uri.rawPath())
+                // The key is signed in one standard encoding, whichever it was sent in.
+                .encodedPath(SdkHttpUtils.urlEncodeIgnoreSlashes(uri.path()))
                 .rawQueryParameters(uri.parameters());
         for (String name : signedHeaders) {
             if (exchange.header(name) == null) throw denied("A signed header is missing.");

@@ -1,0 +1,120 @@
+package io.sluice.store;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
+import io.sluice.common.Json;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.BlobException.Kind;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.S3Settings;
+import io.sluice.store.fault.Latency;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+
+/** A store, or a group of them, in this JVM, with its clients and admin calls. */
+final class TestStore implements Closeable {
+    private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    private final List<StoreServer> servers = new ArrayList<>();
+    private final List<S3BlobStore> clients = new ArrayList<>();
+
+    TestStore(StoreSettings... members) throws IOException {
+        for (StoreSettings member : members) servers.add(StoreServer.start(member));
+    }
+
+    static TestStore group(Path directory, int size) throws IOException {
+        List<URI> urls = freePorts(size).stream().map(port -> URI.create("http://127.0.0.1:" + port)).toList();
+        return new TestStore(IntStream.range(0, size)
+                .mapToObj(i -> new StoreSettings(directory.resolve("member" + i), new InetSocketAddress("127.0.0.1", urls.get(i).getPort()),
+                        0, Latency.NONE, i, null, null, null, new StoreSettings.Group(urls, i, null)))
+                .toArray(StoreSettings[]::new));
+    }
+
+    static StoreSettings withJournal(Path directory, Path journal) {
+        return new StoreSettings(directory, StoreSettings.local(directory).address(), 0, Latency.NONE, 0,
+                new StoreSettings.JournalSettings(journal, true), null, null, StoreSettings.Group.ALONE);
+    }
+
+    static List<Integer> freePorts(int count) throws IOException {
+        List<ServerSocket> sockets = new ArrayList<>();
+        for (int i = 0; i < count; i++) sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+        for (ServerSocket socket : sockets) socket.close();
+        return sockets.stream().map(ServerSocket::getLocalPort).toList();
+    }
+
+    static Kind failureOf(CompletableFuture<?> request) {
+        Throwable failure = request.handle((_, thrown) -> thrown).orTimeout(1, TimeUnit.MINUTES).join();
+        assertThat(failure).isInstanceOf(BlobException.class);
+        return ((BlobException) failure).kind();
+    }
+
+    static String text(BlobStore client, String key) {
+        return new String(client.get(key).join().bytes(), StandardCharsets.UTF_8);
+    }
+
+    static void eventually(BooleanSupplier condition) {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        while (!condition.getAsBoolean()) {
+            assertThat(deadline - System.nanoTime()).as("time left to wait").isPositive();
+            LockSupport.parkNanos(20_000_000);
+        }
+    }
+
+    static List<JsonNode> readJournal(Path file) throws IOException {
+        return Files.readAllLines(file).stream().map(line -> Json.parse(line.getBytes(StandardCharsets.UTF_8))).toList();
+    }
+
+    List<URI> urls() {
+        return servers.stream().map(StoreServer::url).toList();
+    }
+
+    S3BlobStore client(String name) {
+        return client(S3Settings.unsecured(urls(), name));
+    }
+
+    S3BlobStore client(S3Settings settings) {
+        clients.add(new S3BlobStore(settings));
+        return clients.getLast();
+    }
+
+    /** Takes JSON with single quotes. */
+    void inject(String faults) {
+        HttpResponse<String> reply = send("PUT", "/_admin/faults", faults.replace('\'', '"'));
+        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+    }
+
+    JsonNode stats() {
+        return Json.parse(send("GET", "/_admin/stats", "").body().getBytes(StandardCharsets.UTF_8));
+    }
+
+    HttpResponse<String> send(String method, String path, String body, String... headers) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(urls().getFirst() + path)).method(method, HttpRequest.BodyPublishers.ofString(body));
+        if (headers.length > 0) request.headers(headers);
+        return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+    }
+
+    @Override
+    public void close() throws IOException {
+        clients.forEach(S3BlobStore::close);
+        for (StoreServer server : servers) server.close();
+    }
+}
