@@ -1,7 +1,13 @@
 package io.sluice.store;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.BlobStoreContract;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.S3Settings;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,13 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
-
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
-import io.sluice.blob.BlobStoreContract;
-import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
-import java.net.HttpURLConnection;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
 /** The client against a store that we did not write. */
@@ -27,18 +26,38 @@ class MinioContractIT extends BlobStoreContract {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        assumeTrue(Files.isExecutable(MINIO) || System.getenv("CI") != null, "MinIO is not installed; .ci/run installs it");
+        assumeTrue(
+                Files.isExecutable(MINIO) || System.getenv("CI") != null,
+                "MinIO is not installed; .ci/run installs it");
         List<Integer> ports = TestStore.freePorts(2);
         URI url = URI.create("http://127.0.0.1:" + ports.getFirst());
         S3Settings settings = S3Settings.unsecured(List.of(url), "test");
         // MinIO takes each directory for a bucket.
         Files.createDirectories(directory.resolve("data").resolve(settings.bucket()));
-        ProcessBuilder command = new ProcessBuilder(MINIO.toString(), "server", "--address", url.getAuthority(),
-                "--console-address", "127.0.0.1:" + ports.getLast(), "--certs-dir", directory.resolve("certs").toString(), directory.resolve("data").toString());
+        ProcessBuilder command = new ProcessBuilder(
+                MINIO.toString(),
+                "server",
+                "--address",
+                url.getAuthority(),
+                "--console-address",
+                "127.0.0.1:" + ports.getLast(),
+                "--certs-dir",
+                directory.resolve("certs").toString(),
+                directory.resolve("data").toString());
         AwsCredentials keys = settings.credentials().resolveCredentials();
-        command.environment().putAll(Map.of("MINIO_ROOT_USER", keys.accessKeyId(), "MINIO_ROOT_PASSWORD", keys.secretAccessKey(),
-                "MINIO_UPDATE", "off", "MINIO_BROWSER", "off"));
-        minio = command.redirectErrorStream(true).redirectOutput(directory.resolve("log").toFile()).start();
+        command.environment()
+                .putAll(Map.of(
+                        "MINIO_ROOT_USER",
+                        keys.accessKeyId(),
+                        "MINIO_ROOT_PASSWORD",
+                        keys.secretAccessKey(),
+                        "MINIO_UPDATE",
+                        "off",
+                        "MINIO_BROWSER",
+                        "off"));
+        minio = command.redirectErrorStream(true)
+                .redirectOutput(directory.resolve("log").toFile())
+                .start();
         TestStore.eventually(() -> isReady(url));
         client = new S3BlobStore(settings);
     }
@@ -66,7 +85,10 @@ class MinioContractIT extends BlobStoreContract {
 
     private static boolean isReady(URI url) {
         try {
-            return ((HttpURLConnection) url.resolve("/minio/health/cluster").toURL().openConnection()).getResponseCode() == 200;
+            return ((HttpURLConnection)
+                                    url.resolve("/minio/health/cluster").toURL().openConnection())
+                            .getResponseCode()
+                    == 200;
         } catch (IOException e) {
             return false;
         }

@@ -1,13 +1,12 @@
 package io.sluice.store;
 
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.BlobStoreContract;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
-
-import io.sluice.blob.BlobStoreContract;
 
 class StoreContractTest extends BlobStoreContract {
     private static TestStore store;

@@ -1,7 +1,20 @@
 package io.sluice.store;
 
+import static io.sluice.blob.BlobStoreContract.body;
+import static io.sluice.blob.BlobStoreContract.randomBytes;
+import static io.sluice.store.TestStore.eventually;
+import static io.sluice.store.TestStore.failureOf;
+import static io.sluice.store.TestStore.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.BlobStore.Body;
+import io.sluice.blob.BlobStore.Condition;
+import io.sluice.blob.BlobStore.Entry;
+import io.sluice.blob.BlobStore.Upload;
+import io.sluice.blob.s3.S3Settings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,20 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.blob.BlobStoreContract.body;
-import static io.sluice.blob.BlobStoreContract.randomBytes;
-import static io.sluice.store.TestStore.eventually;
-import static io.sluice.store.TestStore.failureOf;
-import static io.sluice.store.TestStore.text;
-
-import io.sluice.blob.BlobException.Kind;
-import io.sluice.blob.BlobStore.Body;
-import io.sluice.blob.BlobStore.Condition;
-import io.sluice.blob.BlobStore.Entry;
-import io.sluice.blob.BlobStore.Upload;
-import io.sluice.blob.s3.S3Settings;
 
 /** Each injected fault, as the real client sees it. */
 class StoreFaultsTest {
@@ -63,7 +62,8 @@ class StoreFaultsTest {
     void errorsInsideA200AreNoticed() {
         Upload upload = new Upload("big", healthy.startUpload("big").join());
         List<String> parts = List.of(healthy.uploadPart(upload, 1, body("x")).join());
-        for (String key : List.of("a", "b")) healthy.put(key, body("x"), Condition.NONE).join();
+        for (String key : List.of("a", "b"))
+            healthy.put(key, body("x"), Condition.NONE).join();
         store.inject("{'clients':['victim'],'errorRate':1}");
 
         assertThat(failureOf(victim.completeUpload(upload, parts))).isEqualTo(Kind.UNKNOWN);
@@ -80,7 +80,8 @@ class StoreFaultsTest {
 
     @Test
     void lateWriteLandsAfterItsConnectionClosed() {
-        store.inject("{'rules':[{'keyPattern':'soon','lateWriteRate':1,'lateWriteMs':100},{'keyPattern':'never','lateWriteRate':1,'lateWriteMs':3600000}]}");
+        store.inject(
+                "{'rules':[{'keyPattern':'soon','lateWriteRate':1,'lateWriteMs':100},{'keyPattern':'never','lateWriteRate':1,'lateWriteMs':3600000}]}");
         assertThat(failureOf(victim.put("never", body("x"), Condition.ABSENT))).isEqualTo(Kind.UNKNOWN);
         assertThat(failureOf(victim.put("soon", body("x"), Condition.ABSENT))).isEqualTo(Kind.UNKNOWN);
         eventually(() -> store.stats().get("objects").asInt() > 0);
@@ -93,7 +94,8 @@ class StoreFaultsTest {
         healthy.put("a", Body.of(bytes), Condition.NONE).join();
         store.inject("{'cutBodyRate':1}");
         ByteArrayOutputStream received = new ByteArrayOutputStream();
-        assertThat(failureOf(victim.read("a", 0, bytes.length, received::write))).isEqualTo(Kind.UNKNOWN);
+        assertThat(failureOf(victim.read("a", 0, bytes.length, received::write)))
+                .isEqualTo(Kind.UNKNOWN);
         assertThat(Arrays.mismatch(received.toByteArray(), bytes)).isEqualTo(received.size());
         assertThat(failureOf(victim.get("a"))).isEqualTo(Kind.UNKNOWN);
         assertThat(failureOf(victim.list("", null))).isEqualTo(Kind.UNKNOWN);
@@ -120,7 +122,8 @@ class StoreFaultsTest {
     void throttledRequestsChangeNothingAndAreCounted() {
         store.inject("{'rps':0.001}");
         victim.put("a", body("first"), Condition.NONE).join();
-        assertThat(failureOf(victim.put("a", Body.of(new byte[20_000_000]), Condition.NONE))).isEqualTo(Kind.THROTTLED);
+        assertThat(failureOf(victim.put("a", Body.of(new byte[20_000_000]), Condition.NONE)))
+                .isEqualTo(Kind.THROTTLED);
         assertThat(failureOf(healthy.get("a"))).isEqualTo(Kind.THROTTLED);
         assertThat(store.stats().get("requests").asInt()).isEqualTo(3);
         assertThat(store.stats().get("throttled").asInt()).isEqualTo(2);
@@ -130,24 +133,28 @@ class StoreFaultsTest {
 
     @Test
     void outagesFailEveryCallAndApplyNothing() {
-        store.inject("{'rules':[{'clients':['victim'],'outage':'refuse'},{'clients':['impatient'],'outage':'blackhole'}]}");
+        store.inject(
+                "{'rules':[{'clients':['victim'],'outage':'refuse'},{'clients':['impatient'],'outage':'blackhole'}]}");
         BlobStore impatient = impatientClient();
         assertThat(failureOf(victim.put("a", body("x"), Condition.NONE))).isEqualTo(Kind.UNKNOWN);
         assertThat(failureOf(impatient.get("a"))).isEqualTo(Kind.UNKNOWN);
         // Larger than the socket's buffers, so the client is stuck writing, which no read timeout would notice.
-        assertThat(failureOf(impatient.put("a", Body.of(new byte[12_000_000]), Condition.NONE))).isEqualTo(Kind.UNKNOWN);
+        assertThat(failureOf(impatient.put("a", Body.of(new byte[12_000_000]), Condition.NONE)))
+                .isEqualTo(Kind.UNKNOWN);
         store.inject("{}");
         assertThat(failureOf(healthy.get("a"))).isEqualTo(Kind.NOT_FOUND);
     }
 
     @Test
     void heldWriteIsJudgedWhenReleasedThoughItsClientHasGone() {
-        Condition first = new Condition.Matches(healthy.put("writers/w/head", body("first"), Condition.NONE).join());
+        Condition first = new Condition.Matches(
+                healthy.put("writers/w/head", body("first"), Condition.NONE).join());
         store.inject("{'hold':true,'clients':['victim'],'methods':['PUT'],'keyPattern':'/(head|log/1)$'}");
         var head = victim.put("writers/w/head", body("deposed"), first);
         var log = victim.put("writers/w/log/1", body("late"), Condition.ABSENT);
         eventually(() -> store.stats().get("held").size() == 2);
-        assertThat(store.stats().get("held").findValuesAsText("key")).containsExactlyInAnyOrder("writers/w/head", "writers/w/log/1");
+        assertThat(store.stats().get("held").findValuesAsText("key"))
+                .containsExactlyInAnyOrder("writers/w/head", "writers/w/log/1");
         log.cancel(true);
         victim.put("writers/w/packs/1", body("not held"), Condition.NONE).join();
         healthy.put("writers/w/head", body("sealed"), first).join();
@@ -181,16 +188,19 @@ class StoreFaultsTest {
         healthy.put("a", Body.of(new byte[100_000]), Condition.NONE).join();
         BlobStore impatient = impatientClient();
         AtomicBoolean first = new AtomicBoolean(true);
-        impatient.read("a", 0, 100_000, (_, _, _) -> {
-            if (first.getAndSet(false)) LockSupport.parkNanos(1_500_000_000);
-        }).join();
+        impatient
+                .read("a", 0, 100_000, (_, _, _) -> {
+                    if (first.getAndSet(false)) LockSupport.parkNanos(1_500_000_000);
+                })
+                .join();
         store.inject("{'bytesPerSecond':100}");
         assertThat(failureOf(impatient.get("a"))).isEqualTo(Kind.UNKNOWN);
     }
 
     @Test
     void cancellingFreesTheConnection() {
-        BlobStore narrow = store.client(S3Settings.unsecured(store.urls(), "narrow").withMaxConnections(1));
+        BlobStore narrow =
+                store.client(S3Settings.unsecured(store.urls(), "narrow").withMaxConnections(1));
         store.inject("{'hold':true,'keyPattern':'stuck'}");
         var stuck = narrow.put("stuck", Body.of(new byte[40_000_000]), Condition.NONE);
         eventually(() -> store.stats().get("held").size() == 1);
@@ -209,13 +219,28 @@ class StoreFaultsTest {
         assertThat(stats.get("storedBytes").asInt()).isEqualTo(7);
         assertThat(stats.at("/clients/nœud 1/bytesIn").asInt()).isEqualTo(7);
         assertThat(stats.at("/clients/nœud 1/bytesOut").asInt()).isEqualTo(3);
-        assertThat(stats.get("kinds").fieldNames()).toIterable().containsExactlyInAnyOrder("PUT log", "GET log", "PUT catalog");
+        assertThat(stats.get("kinds").fieldNames())
+                .toIterable()
+                .containsExactlyInAnyOrder("PUT log", "GET log", "PUT catalog");
     }
 
     @Test
     void badFaultsAreRefusedByName() {
-        Map.of("{\"errorRate\":2}", "errorRate", "{\"eror\":1}", "eror", "{\"outage\":\"x\"}", "outage", "{\"methods\":[\"put\"]}", "methods",
-                        "{\"keyPattern\":\"(\"}", "Unclosed", "null", "object", "{", "end-of-input")
+        Map.of(
+                        "{\"errorRate\":2}",
+                        "errorRate",
+                        "{\"eror\":1}",
+                        "eror",
+                        "{\"outage\":\"x\"}",
+                        "outage",
+                        "{\"methods\":[\"put\"]}",
+                        "methods",
+                        "{\"keyPattern\":\"(\"}",
+                        "Unclosed",
+                        "null",
+                        "object",
+                        "{",
+                        "end-of-input")
                 .forEach((faults, cause) -> {
                     var reply = store.send("PUT", "/_admin/faults", faults);
                     assertThat(reply.statusCode()).isEqualTo(400);
@@ -225,6 +250,14 @@ class StoreFaultsTest {
 
     private BlobStore impatientClient() {
         S3Settings usual = S3Settings.unsecured(store.urls(), "impatient");
-        return store.client(new S3Settings(usual.endpoints(), usual.region(), usual.bucket(), usual.credentials(), usual.clientName(), null, 8, Duration.ofSeconds(1)));
+        return store.client(new S3Settings(
+                usual.endpoints(),
+                usual.region(),
+                usual.bucket(),
+                usual.credentials(),
+                usual.clientName(),
+                null,
+                8,
+                Duration.ofSeconds(1)));
     }
 }

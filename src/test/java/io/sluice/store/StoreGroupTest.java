@@ -1,6 +1,13 @@
 package io.sluice.store;
 
+import static io.sluice.store.TestStore.failureOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.BlobStore.Condition;
+import io.sluice.blob.BlobStoreContract;
+import io.sluice.blob.s3.S3Settings;
 import io.sluice.common.Json;
 import java.io.IOException;
 import java.net.URI;
@@ -11,14 +18,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.store.TestStore.failureOf;
-
-import io.sluice.blob.BlobException.Kind;
-import io.sluice.blob.BlobStore.Condition;
-import io.sluice.blob.BlobStoreContract;
-import io.sluice.blob.s3.S3Settings;
 
 /** Three members keep the contract of one store. */
 class StoreGroupTest extends BlobStoreContract {
@@ -45,7 +44,8 @@ class StoreGroupTest extends BlobStoreContract {
     void faultsAndTotalsCoverEveryMember() {
         BlobStore victim = group.client("victim");
         group.inject("{'clients':['victim'],'errorRate':1}");
-        for (int i = 0; i < 30; i++) assertThat(failureOf(victim.get("writers/" + i + "/head"))).isEqualTo(Kind.UNKNOWN);
+        for (int i = 0; i < 30; i++)
+            assertThat(failureOf(victim.get("writers/" + i + "/head"))).isEqualTo(Kind.UNKNOWN);
 
         assertThat(group.stats().at("/clients/victim/requests").asInt()).isEqualTo(30);
         byte[] own = group.send("GET", "/_admin/member/stats", "").body().getBytes(StandardCharsets.UTF_8);
@@ -55,9 +55,11 @@ class StoreGroupTest extends BlobStoreContract {
     @Test
     void clientThatListsTheMembersWronglyIsRefused() {
         List<URI> urls = group.urls();
-        for (List<URI> wrong : List.of(urls.subList(0, 1), urls.subList(0, 2), List.of(urls.get(1), urls.get(2), urls.get(0)))) {
+        for (List<URI> wrong :
+                List.of(urls.subList(0, 1), urls.subList(0, 2), List.of(urls.get(1), urls.get(2), urls.get(0)))) {
             BlobStore confused = group.client(S3Settings.unsecured(wrong, "confused"));
-            assertThat(failureOf(confused.put("catalog", body("x"), Condition.ABSENT))).isEqualTo(Kind.REFUSED);
+            assertThat(failureOf(confused.put("catalog", body("x"), Condition.ABSENT)))
+                    .isEqualTo(Kind.REFUSED);
         }
     }
 

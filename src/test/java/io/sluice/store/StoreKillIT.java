@@ -1,8 +1,17 @@
 package io.sluice.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.BlobStore.Blob;
+import io.sluice.blob.BlobStore.Body;
+import io.sluice.blob.BlobStore.Condition;
+import io.sluice.blob.BlobStoreContract;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.S3Settings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -18,20 +27,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.sluice.blob.BlobException.Kind;
-import io.sluice.blob.BlobStore.Blob;
-import io.sluice.blob.BlobStore.Body;
-import io.sluice.blob.BlobStore.Condition;
-import io.sluice.blob.BlobStoreContract;
-import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
-import java.util.concurrent.Future;
 
 /** Clients race to raise counters by If-Match while the store's process is killed again and again. */
 class StoreKillIT {
@@ -49,7 +49,8 @@ class StoreKillIT {
     void noAcknowledgedWriteIsLostOrTornAndTheJournalAgrees() throws Exception {
         int port = TestStore.freePorts(1).getFirst();
         Process process = start(port);
-        try (S3BlobStore client = new S3BlobStore(S3Settings.unsecured(List.of(URI.create("http://127.0.0.1:" + port)), "test"));
+        try (S3BlobStore client =
+                        new S3BlobStore(S3Settings.unsecured(List.of(URI.create("http://127.0.0.1:" + port)), "test"));
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<?>> racers = new ArrayList<>();
             try {
@@ -76,14 +77,19 @@ class StoreKillIT {
     private void race(BlobStore client, String key, int id) {
         while (running.get()) {
             try {
-                Blob seen = client.get(key).exceptionally(failure -> {
-                    if (((BlobException) failure).kind() == Kind.NOT_FOUND) return null;
-                    throw (BlobException) failure;
-                }).join();
+                Blob seen = client.get(key)
+                        .exceptionally(failure -> {
+                            if (((BlobException) failure).kind() == Kind.NOT_FOUND) return null;
+                            throw (BlobException) failure;
+                        })
+                        .join();
                 int next = seen == null ? 1 : countIn(seen) + 1;
                 Condition condition = seen == null ? Condition.ABSENT : new Condition.Matches(seen.etag());
-                String etag = client.put(key, Body.of(value(next, id)), condition).join();
-                assertThat(acknowledged.add(key + "=" + next + etag)).as("each count is acknowledged once").isTrue();
+                String etag =
+                        client.put(key, Body.of(value(next, id)), condition).join();
+                assertThat(acknowledged.add(key + "=" + next + etag))
+                        .as("each count is acknowledged once")
+                        .isTrue();
             } catch (CompletionException e) {
                 assertThat(((BlobException) e.getCause()).kind()).isIn(Kind.UNKNOWN, Kind.CONDITION_FAILED);
                 LockSupport.parkNanos(5_000_000);
@@ -101,22 +107,29 @@ class StoreKillIT {
             assertThat(line.get("seq").asInt()).isEqualTo(++sequence);
             String key = line.get("key").asText();
             boolean conditionHeld = line.get("condition").asText().equals(etags.getOrDefault(key, "absent"));
-            assertThat(line.get("outcome").asText().equals("applied")).as(line.toString()).isEqualTo(conditionHeld);
+            assertThat(line.get("outcome").asText().equals("applied"))
+                    .as(line.toString())
+                    .isEqualTo(conditionHeld);
             if (!conditionHeld) continue;
             etags.put(key, line.get("etag").asText());
             applied.add(key + "=" + counts.merge(key, 1, Integer::sum) + etags.get(key));
         }
         assertThat(applied).containsAll(acknowledged);
-        counts.forEach((key, count) -> assertThat(countIn(client.get(key).join())).isEqualTo(count));
+        counts.forEach(
+                (key, count) -> assertThat(countIn(client.get(key).join())).isEqualTo(count));
     }
 
     private static byte[] value(int count, int writer) {
-        return ByteBuffer.wrap(BlobStoreContract.randomBytes(100_000, count * 100L + writer)).putInt(count).putInt(writer).array();
+        return ByteBuffer.wrap(BlobStoreContract.randomBytes(100_000, count * 100L + writer))
+                .putInt(count)
+                .putInt(writer)
+                .array();
     }
 
     private static int countIn(Blob blob) {
         ByteBuffer header = ByteBuffer.wrap(blob.bytes());
-        assertThat(Arrays.mismatch(blob.bytes(), value(header.getInt(0), header.getInt(4)))).isEqualTo(-1);
+        assertThat(Arrays.mismatch(blob.bytes(), value(header.getInt(0), header.getInt(4))))
+                .isEqualTo(-1);
         return header.getInt(0);
     }
 
@@ -126,9 +139,24 @@ class StoreKillIT {
     }
 
     private Process start(int port) throws IOException {
-        return new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx256m",
-                        "-cp", System.getProperty("java.class.path"), "io.sluice.cli.Main", "store", "--dir", directory.resolve("store").toString(),
-                        "--port", Integer.toString(port), "--latency", "none", "--journal", directory.resolve("journal").toString())
-                .redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("log").toFile())).start();
+        return new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx256m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        "io.sluice.cli.Main",
+                        "store",
+                        "--dir",
+                        directory.resolve("store").toString(),
+                        "--port",
+                        Integer.toString(port),
+                        "--latency",
+                        "none",
+                        "--journal",
+                        directory.resolve("journal").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("log").toFile()))
+                .start();
     }
 }

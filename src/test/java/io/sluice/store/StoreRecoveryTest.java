@@ -1,7 +1,18 @@
 package io.sluice.store;
 
+import static io.sluice.blob.BlobStoreContract.body;
+import static io.sluice.store.TestStore.failureOf;
+import static io.sluice.store.TestStore.readJournal;
+import static io.sluice.store.TestStore.text;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.BlobStore.Condition;
+import io.sluice.blob.BlobStore.Upload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,18 +21,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static io.sluice.blob.BlobStoreContract.body;
-import static io.sluice.store.TestStore.failureOf;
-import static io.sluice.store.TestStore.readJournal;
-import static io.sluice.store.TestStore.text;
-import static java.nio.file.StandardOpenOption.APPEND;
-
-import io.sluice.blob.BlobException.Kind;
-import io.sluice.blob.BlobStore.Condition;
-import io.sluice.blob.BlobStore.Upload;
 
 /** What a store makes of its directory when it starts again. */
 class StoreRecoveryTest {
@@ -42,7 +41,8 @@ class StoreRecoveryTest {
             upload = new Upload("big", client.startUpload("big").join());
             part = client.uploadPart(upload, 1, body("part")).join();
         }
-        Files.writeString(directory.resolve("changes"), "0123abcd[{\"type\":\"delete\",\"path\":\"sluice/ke\0\0\0", APPEND);
+        Files.writeString(
+                directory.resolve("changes"), "0123abcd[{\"type\":\"delete\",\"path\":\"sluice/ke\0\0\0", APPEND);
         Files.writeString(directory.resolve("data/uncommitted.body"), "x");
 
         try (TestStore store = open()) {
@@ -60,7 +60,8 @@ class StoreRecoveryTest {
     void refusesADamagedOrMissingLogAndDeletesNothing() throws IOException {
         try (TestStore store = open()) {
             BlobStore client = store.client("a");
-            for (String key : List.of("first", "second")) client.put(key, body("x"), Condition.NONE).join();
+            for (String key : List.of("first", "second"))
+                client.put(key, body("x"), Condition.NONE).join();
         }
         Path log = directory.resolve("changes");
         Files.writeString(log, Files.readString(log).replace("sluice/first", "sluice/frist"));
@@ -73,7 +74,8 @@ class StoreRecoveryTest {
     @Test
     void refusesADirectoryInUseOrFromAnotherGroup() throws IOException {
         try (TestStore _ = new TestStore(StoreSettings.local(directory.resolve("member0")))) {
-            assertThatThrownBy(() -> new TestStore(StoreSettings.local(directory.resolve("member0")))).hasMessageContaining("another store");
+            assertThatThrownBy(() -> new TestStore(StoreSettings.local(directory.resolve("member0"))))
+                    .hasMessageContaining("another store");
         }
         assertThatThrownBy(() -> TestStore.group(directory, 2)).hasMessageContaining("cannot be resized");
     }
@@ -95,8 +97,14 @@ class StoreRecoveryTest {
 
         List<JsonNode> lines = readJournal(journal);
         assertThat(lines)
-                .map(line -> Stream.of("seq", "client", "op", "key", "condition", "outcome").map(name -> line.get(name).asText()).collect(Collectors.joining(" ")))
-                .containsExactly("1 a put writers/w/head absent applied", "2 a put writers/w/head absent precondition_failed", "3 a put pack null applied", "4 b delete pack null applied");
+                .map(line -> Stream.of("seq", "client", "op", "key", "condition", "outcome")
+                        .map(name -> line.get(name).asText())
+                        .collect(Collectors.joining(" ")))
+                .containsExactly(
+                        "1 a put writers/w/head absent applied",
+                        "2 a put writers/w/head absent precondition_failed",
+                        "3 a put pack null applied",
+                        "4 b delete pack null applied");
         assertThat(lines.getFirst().get("body").binaryValue()).asString().isEqualTo(large);
         assertThat(lines.get(2).has("body")).isFalse();
         assertThat(Path.of(lines.get(2).at("/bodyFiles/0").asText())).hasContent(large);

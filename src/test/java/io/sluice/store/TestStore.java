@@ -1,12 +1,24 @@
 package io.sluice.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.S3Settings;
 import io.sluice.common.Json;
+import io.sluice.store.fault.Latency;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,22 +29,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.sluice.blob.BlobException.Kind;
-import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
-import io.sluice.store.fault.Latency;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 
 /** A store, or a group of them, in this JVM, with its clients and admin calls. */
 final class TestStore implements Closeable {
-    private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     private final List<StoreServer> servers = new ArrayList<>();
     private final List<S3BlobStore> clients = new ArrayList<>();
@@ -42,16 +43,34 @@ final class TestStore implements Closeable {
     }
 
     static TestStore group(Path directory, int size) throws IOException {
-        List<URI> urls = freePorts(size).stream().map(port -> URI.create("http://127.0.0.1:" + port)).toList();
+        List<URI> urls = freePorts(size).stream()
+                .map(port -> URI.create("http://127.0.0.1:" + port))
+                .toList();
         return new TestStore(IntStream.range(0, size)
-                .mapToObj(i -> new StoreSettings(directory.resolve("member" + i), new InetSocketAddress("127.0.0.1", urls.get(i).getPort()),
-                        0, Latency.NONE, i, null, null, null, new StoreSettings.Group(urls, i, null)))
+                .mapToObj(i -> new StoreSettings(
+                        directory.resolve("member" + i),
+                        new InetSocketAddress("127.0.0.1", urls.get(i).getPort()),
+                        0,
+                        Latency.NONE,
+                        i,
+                        null,
+                        null,
+                        null,
+                        new StoreSettings.Group(urls, i, null)))
                 .toArray(StoreSettings[]::new));
     }
 
     static StoreSettings withJournal(Path directory, Path journal) {
-        return new StoreSettings(directory, StoreSettings.local(directory).address(), 0, Latency.NONE, 0,
-                new StoreSettings.JournalSettings(journal, true), null, null, StoreSettings.Group.ALONE);
+        return new StoreSettings(
+                directory,
+                StoreSettings.local(directory).address(),
+                0,
+                Latency.NONE,
+                0,
+                new StoreSettings.JournalSettings(journal, true),
+                null,
+                null,
+                StoreSettings.Group.ALONE);
     }
 
     static List<Integer> freePorts(int count) throws IOException {
@@ -62,7 +81,9 @@ final class TestStore implements Closeable {
     }
 
     static Kind failureOf(CompletableFuture<?> request) {
-        Throwable failure = request.handle((_, thrown) -> thrown).orTimeout(1, TimeUnit.MINUTES).join();
+        Throwable failure = request.handle((_, thrown) -> thrown)
+                .orTimeout(1, TimeUnit.MINUTES)
+                .join();
         assertThat(failure).isInstanceOf(BlobException.class);
         return ((BlobException) failure).kind();
     }
@@ -80,7 +101,9 @@ final class TestStore implements Closeable {
     }
 
     static List<JsonNode> readJournal(Path file) throws IOException {
-        return Files.readAllLines(file).stream().map(line -> Json.parse(line.getBytes(StandardCharsets.UTF_8))).toList();
+        return Files.readAllLines(file).stream()
+                .map(line -> Json.parse(line.getBytes(StandardCharsets.UTF_8)))
+                .toList();
     }
 
     List<URI> urls() {
@@ -107,9 +130,11 @@ final class TestStore implements Closeable {
     }
 
     HttpResponse<String> send(String method, String path, String body, String... headers) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(urls().getFirst() + path)).method(method, HttpRequest.BodyPublishers.ofString(body));
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(urls().getFirst() + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body));
         if (headers.length > 0) request.headers(headers);
-        return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+        return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .join();
     }
 
     @Override

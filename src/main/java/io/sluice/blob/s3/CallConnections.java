@@ -1,7 +1,6 @@
 package io.sluice.blob.s3;
 
 import java.io.IOException;
-
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
@@ -21,7 +20,9 @@ record CallConnections(SdkHttpClient pool) implements SdkHttpClient {
                 // MinIO closes the connection after a failed condition without saying so. Back in the pool, it would
                 // fail the next request, which is the one that reads the object back.
                 prepared.abort();
-                return HttpExecuteResponse.builder().response(reply.httpResponse()).build();
+                return HttpExecuteResponse.builder()
+                        .response(reply.httpResponse())
+                        .build();
             }
 
             @Override

@@ -1,5 +1,9 @@
 package io.sluice.store.fault;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.sluice.store.fault.Fate.Mishap;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -8,11 +12,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static org.assertj.core.api.Assertions.withinPercentage;
-
-import io.sluice.store.fault.Fate.Mishap;
 
 class FaultInjectorTest {
     private final AtomicLong nanos = new AtomicLong();
@@ -21,7 +20,13 @@ class FaultInjectorTest {
     void standardLatencyHasThePublishedPercentiles() {
         FaultInjector faults = new FaultInjector(Latency.STANDARD, 0, 1, nanos::get);
         for (boolean write : new boolean[] {true, false}) {
-            long[] micros = LongStream.range(0, 100_000).map(_ -> faults.decide("a", "PUT", write, List.of("k")).latency().toNanos() / 1000).sorted().toArray();
+            long[] micros = LongStream.range(0, 100_000)
+                    .map(_ -> faults.decide("a", "PUT", write, List.of("k"))
+                                    .latency()
+                                    .toNanos()
+                            / 1000)
+                    .sorted()
+                    .toArray();
             assertThat(micros[50_000]).isCloseTo(write ? 30_000 : 20_000, withinPercentage(3));
             assertThat(micros[99_000]).isCloseTo(write ? 150_000 : 100_000, withinPercentage(3));
         }
@@ -57,7 +62,10 @@ class FaultInjectorTest {
     private List<Mishap> mishaps(long seed) throws IOException {
         FaultInjector faults = new FaultInjector(Latency.NONE, 0, seed, nanos::get);
         faults.replace(rules("{\"errorRate\":0.1,\"lostReplyRate\":0.1}"));
-        return Stream.generate(() -> faults.decide("a", "PUT", true, List.of("k")).mishap()).limit(10_000).toList();
+        return Stream.generate(
+                        () -> faults.decide("a", "PUT", true, List.of("k")).mishap())
+                .limit(10_000)
+                .toList();
     }
 
     private static List<FaultRule> rules(String json) throws IOException {
@@ -65,6 +73,9 @@ class FaultInjectorTest {
     }
 
     private static long admitted(FaultInjector faults, String client) {
-        return Stream.generate(() -> faults.decide(client, "GET", false, List.of("k"))).limit(1000).filter(fate -> fate.mishap() == Mishap.NONE).count();
+        return Stream.generate(() -> faults.decide(client, "GET", false, List.of("k")))
+                .limit(1000)
+                .filter(fate -> fate.mishap() == Mishap.NONE)
+                .count();
     }
 }
