@@ -2,9 +2,9 @@ package io.sluice.store;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.s3.StoreCredentials;
-import io.sluice.blob.s3.TrustedCertificates;
 import io.sluice.common.Failures;
 import io.sluice.common.Json;
+import io.sluice.security.TrustedCertificates;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

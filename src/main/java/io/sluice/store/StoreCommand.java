@@ -1,6 +1,8 @@
 package io.sluice.store;
 
 import io.sluice.blob.s3.StoreCredentials;
+import io.sluice.security.Security;
+import io.sluice.security.SecurityOption;
 import io.sluice.store.fault.Latency;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "store", description = "Run a blob store that speaks S3 and injects faults.")
@@ -87,6 +90,9 @@ public final class StoreCommand implements Callable<Integer> {
             description = "Certificates to trust when calling the other members.")
     private @Nullable Path trustedCa;
 
+    @Mixin
+    private SecurityOption securityOption;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         // There is no orderly stop: every answered write is already durable.
@@ -97,10 +103,21 @@ public final class StoreCommand implements Callable<Integer> {
         return 0;
     }
 
-    private StoreSettings settings() {
+    StoreSettings settings() {
         if ((tlsCertificate == null) != (tlsKey == null))
             throw new IllegalArgumentException("--tls-cert and --tls-key go together");
         if (journalBodies && journal == null) throw new IllegalArgumentException("--journal-bodies needs --journal");
+        StoreCredentials keys =
+                StoreCredentials.load(credentials, System.getenv()).orElse(null);
+        StoreSettings.Tls tls =
+                tlsCertificate == null || tlsKey == null ? null : new StoreSettings.Tls(tlsCertificate, tlsKey);
+        Path authority = trustedCa;
+        Security security = securityOption.security();
+        if (security != null) {
+            if (keys == null) keys = StoreCredentials.of(security);
+            if (tls == null) tls = new StoreSettings.Tls(security.identityFile(), security.identityFile());
+            if (authority == null) authority = security.authorityFile();
+        }
         return new StoreSettings(
                 directory,
                 new InetSocketAddress(bind, port),
@@ -108,8 +125,8 @@ public final class StoreCommand implements Callable<Integer> {
                 latency,
                 seed + member,
                 journal == null ? null : new StoreSettings.JournalSettings(journal, journalBodies),
-                StoreCredentials.load(credentials, System.getenv()).orElse(null),
-                tlsCertificate == null || tlsKey == null ? null : new StoreSettings.Tls(tlsCertificate, tlsKey),
-                new StoreSettings.Group(group, member, trustedCa));
+                keys,
+                tls,
+                new StoreSettings.Group(group, member, authority));
     }
 }

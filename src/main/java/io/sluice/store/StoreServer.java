@@ -22,6 +22,7 @@ import java.net.URISyntaxException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,7 +145,9 @@ public final class StoreServer implements Closeable {
                 // No bucket's name can start with an underscore.
                 if (exchange.uri().startsWith("/_admin/")) admin.handle(exchange);
                 else s3.handle(exchange);
-            } catch (Exchange.ClientGoneException | InterruptedException e) {
+            } catch (InterruptedException | RejectedExecutionException e) {
+                LOG.debug("dropped a request, since the store is stopping");
+            } catch (Exchange.ClientGoneException e) {
                 exchange.hangUp();
             } catch (IOException | RuntimeException e) {
                 LOG.warn("dropped a {} request", exchange.method(), e);

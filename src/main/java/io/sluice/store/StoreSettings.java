@@ -50,9 +50,10 @@ public record StoreSettings(
     public StoreSettings {
         if (!(requestsPerSecond >= 0)) throw new IllegalArgumentException("--rps must not be negative");
         if (!address.getAddress().isLoopbackAddress() && (credentials == null || tls == null)) {
-            throw new IllegalArgumentException("listening on " + address.getHostString()
-                    + " needs TLS (--tls-cert and --tls-key) and credentials (" + StoreCredentials.ACCESS_KEY + " and "
-                    + StoreCredentials.SECRET_KEY + ", in the environment or in the file named by --credentials)");
+            throw new IllegalArgumentException(
+                    "refusing to listen on " + address.getHostString() + " without TLS and credentials."
+                            + " Pass --security with the folder that `sluice secure` wrote, or give --tls-cert and --tls-key and set "
+                            + StoreCredentials.ACCESS_KEY + " and " + StoreCredentials.SECRET_KEY + ".");
         }
     }
 

@@ -8,9 +8,11 @@ import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStoreContract;
+import io.sluice.blob.s3.S3Options;
 import io.sluice.blob.s3.S3Settings;
 import io.sluice.blob.s3.StoreCredentials;
-import io.sluice.blob.s3.TrustedCertificates;
+import io.sluice.security.Security;
+import io.sluice.security.SecurityFiles;
 import io.sluice.store.fault.Latency;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,29 +21,30 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** With TLS and credentials the store keeps its contract, and serves nobody else. */
 class SecuredStoreTest extends BlobStoreContract {
     private static final StoreCredentials CREDENTIALS = new StoreCredentials("access", "a secret/with+signs=");
+    private static Security security;
     private static StoreSettings.Tls tls;
     private static TestStore store;
     private static BlobStore client;
 
     @BeforeAll
-    static void start(@TempDir Path directory) throws Exception {
-        tls = selfSigned(directory);
+    static void start(@TempDir Path directory) throws IOException {
+        security = SecurityFiles.generate(directory.resolve("security"), List.of());
+        tls = new StoreSettings.Tls(security.identityFile(), security.identityFile());
         store = new TestStore(settings(directory.resolve("store"), "127.0.0.1", CREDENTIALS, tls));
-        client = client(CREDENTIALS, tls.certificate());
+        client = client(CREDENTIALS, security.authorityFile());
     }
 
     @AfterAll
@@ -55,10 +58,40 @@ class SecuredStoreTest extends BlobStoreContract {
     }
 
     @Test
+    void theSecurityFolderAloneSecuresAGroupAndItsClients(@TempDir Path directory) throws IOException {
+        List<Integer> ports = TestStore.freePorts(2);
+        String urls = "https://127.0.0.1:" + ports.getFirst() + ",https://127.0.0.1:" + ports.getLast();
+        StoreSettings[] members = IntStream.range(0, 2)
+                .mapToObj(i -> CommandLine.populateCommand(
+                                new StoreCommand(),
+                                "--dir=" + directory.resolve("member" + i),
+                                "--latency=NONE",
+                                "--port=" + ports.get(i),
+                                "--group=" + urls,
+                                "--member=" + i,
+                                "--security=" + security.directory())
+                        .settings())
+                .toArray(StoreSettings[]::new);
+        try (TestStore group = new TestStore(members)) {
+            BlobStore member = group.client(CommandLine.populateCommand(new S3Options(), "--store-url=" + urls)
+                    .toSettings("node", security));
+            member.put("a", body("x"), Condition.NONE).join();
+            assertThat(member.list("", null).join().entries()).hasSize(1);
+            assertThat(status(group, "GET", "/_admin/stats", "none")).isEqualTo(401);
+            assertThat(status(
+                            group,
+                            "GET",
+                            "/_admin/stats",
+                            StoreCredentials.of(security).basicAuthorization()))
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
     void wrongKeysChangeNothing() {
         for (var wrong : List.of(
                 new StoreCredentials("access", "guess"), new StoreCredentials("other", CREDENTIALS.secretKey()))) {
-            assertThat(failureOf(client(wrong, tls.certificate()).put("forged", body("x"), Condition.NONE)))
+            assertThat(failureOf(client(wrong, security.authorityFile()).put("forged", body("x"), Condition.NONE)))
                     .isEqualTo(Kind.REFUSED);
         }
         assertThat(failureOf(client.get("forged"))).isEqualTo(Kind.NOT_FOUND);
@@ -70,14 +103,14 @@ class SecuredStoreTest extends BlobStoreContract {
     }
 
     @Test
-    void onlyHealthIsOpenWithoutTheSecret() throws Exception {
+    void onlyHealthIsOpenWithoutTheSecret() {
         String wrong = new StoreCredentials("access", "guess").basicAuthorization();
-        assertThat(status("GET", "/_admin/health", "none")).isEqualTo(200);
-        assertThat(status("GET", "/sluice/a", "none")).isEqualTo(403);
-        assertThat(status("GET", "/_admin/stats", "none")).isEqualTo(401);
-        assertThat(status("GET", "/_admin/member/stats", wrong)).isEqualTo(401);
-        assertThat(status("PUT", "/_admin/faults", wrong)).isEqualTo(401);
-        assertThat(status("GET", "/_admin/stats", CREDENTIALS.basicAuthorization()))
+        assertThat(status(store, "GET", "/_admin/health", "none")).isEqualTo(200);
+        assertThat(status(store, "GET", "/sluice/a", "none")).isEqualTo(403);
+        assertThat(status(store, "GET", "/_admin/stats", "none")).isEqualTo(401);
+        assertThat(status(store, "GET", "/_admin/member/stats", wrong)).isEqualTo(401);
+        assertThat(status(store, "PUT", "/_admin/faults", wrong)).isEqualTo(401);
+        assertThat(status(store, "GET", "/_admin/stats", CREDENTIALS.basicAuthorization()))
                 .isEqualTo(200);
     }
 
@@ -127,54 +160,17 @@ class SecuredStoreTest extends BlobStoreContract {
                 Duration.ofSeconds(30)));
     }
 
-    private static int status(String method, String path, String authorization) throws Exception {
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, TrustedCertificates.read(tls.certificate()), null);
-        try (HttpClient http = HttpClient.newBuilder().sslContext(context).build()) {
-            HttpRequest request = HttpRequest.newBuilder(store.urls().getFirst().resolve(path))
+    private static int status(TestStore target, String method, String path, String authorization) {
+        try (HttpClient http =
+                HttpClient.newBuilder().sslContext(security.clientContext()).build()) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            target.urls().getFirst().resolve(path))
                     .method(method, HttpRequest.BodyPublishers.noBody())
                     .header("Authorization", authorization)
                     .build();
-            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+            return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                    .join()
+                    .statusCode();
         }
-    }
-
-    private static StoreSettings.Tls selfSigned(Path directory) throws Exception {
-        Path keys = directory.resolve("keys.p12");
-        Process keytool = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "keytool")
-                                .toString(),
-                        "-genkeypair",
-                        "-alias",
-                        "store",
-                        "-keyalg",
-                        "EC",
-                        "-dname",
-                        "CN=store",
-                        "-ext",
-                        "san=ip:127.0.0.1",
-                        "-keystore",
-                        keys.toString(),
-                        "-storepass",
-                        "password")
-                .start();
-        assertThat(keytool.waitFor()).isZero();
-        KeyStore pair = KeyStore.getInstance(keys.toFile(), "password".toCharArray());
-        return new StoreSettings.Tls(
-                pem(
-                        directory.resolve("cert.pem"),
-                        "CERTIFICATE",
-                        pair.getCertificate("store").getEncoded()),
-                pem(
-                        directory.resolve("key.pem"),
-                        "PRIVATE KEY",
-                        pair.getKey("store", "password".toCharArray()).getEncoded()));
-    }
-
-    private static Path pem(Path file, String label, byte[] der) throws IOException {
-        return Files.writeString(
-                file,
-                "-----BEGIN " + label + "-----\n" + Base64.getMimeEncoder().encodeToString(der) + "\n-----END " + label
-                        + "-----\n");
     }
 }

@@ -49,7 +49,8 @@ final class TestStore implements Closeable {
         return new TestStore(IntStream.range(0, size)
                 .mapToObj(i -> new StoreSettings(
                         directory.resolve("member" + i),
-                        new InetSocketAddress("127.0.0.1", urls.get(i).getPort()),
+                        new InetSocketAddress(
+                                InetAddress.getLoopbackAddress(), urls.get(i).getPort()),
                         0,
                         Latency.NONE,
                         i,

@@ -1,5 +1,6 @@
 package io.sluice.blob.s3;
 
+import io.sluice.security.Security;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,30 +41,43 @@ public final class S3Options {
     @Option(names = "--store-ca", paramLabel = "FILE", description = "PEM certificates to trust for an https store.")
     private @Nullable Path trustedCa;
 
-    /** Throws IllegalArgumentException, with a message for the user, if the options do not fit together. */
+    /** For a command that has no {@code --security}. */
     public S3Settings toSettings(String clientName) {
+        return toSettings(clientName, null);
+    }
+
+    /**
+     * Unless other credentials are given, the store is taken to be the cluster's own, whose keys and authority are in
+     * the security folder. Throws IllegalArgumentException, with a message for the user, if the options do not fit.
+     */
+    public S3Settings toSettings(String clientName, @Nullable Security security) {
+        if (awsCredentials) {
+            if (credentialsFile != null)
+                throw new IllegalArgumentException("give --aws-credentials or --store-credentials, not both");
+            return settings(clientName, DefaultCredentialsProvider.builder().build(), trustedCa);
+        }
+        Optional<StoreCredentials> given = StoreCredentials.load(credentialsFile, System.getenv());
+        if (given.isPresent()) return settings(clientName, given.get().provider(), trustedCa);
+        if (endpoints.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "give --store-url, or for Amazon S3 --aws-credentials or --store-credentials");
+        }
+        if (security == null) return settings(clientName, StoreCredentials.PLACEHOLDER.provider(), trustedCa);
+        return settings(
+                clientName,
+                StoreCredentials.of(security).provider(),
+                trustedCa == null ? security.authorityFile() : trustedCa);
+    }
+
+    private S3Settings settings(String clientName, AwsCredentialsProvider credentials, @Nullable Path authority) {
         return new S3Settings(
                 endpoints,
                 region,
                 bucket,
-                credentials(),
+                credentials,
                 clientName,
-                trustedCa,
+                authority,
                 S3Settings.DEFAULT_MAX_CONNECTIONS,
                 S3Settings.DEFAULT_STALL_TIMEOUT);
-    }
-
-    private AwsCredentialsProvider credentials() {
-        if (awsCredentials) {
-            if (credentialsFile != null)
-                throw new IllegalArgumentException("give --aws-credentials or --store-credentials, not both");
-            return DefaultCredentialsProvider.builder().build();
-        }
-        Optional<StoreCredentials> given = StoreCredentials.load(credentialsFile, System.getenv());
-        if (given.isEmpty() && endpoints.isEmpty()) {
-            throw new IllegalArgumentException(
-                    "give --store-url, or for Amazon S3 --aws-credentials or --store-credentials");
-        }
-        return given.orElse(StoreCredentials.PLACEHOLDER).provider();
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.blob.s3;
 
+import io.sluice.security.TrustedCertificates;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package io.sluice.blob.s3;
 
+import io.sluice.security.Security;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -32,6 +33,10 @@ public record StoreCredentials(String accessKey, String secretKey) {
                     (file == null ? "the environment" : file) + " must set both " + ACCESS_KEY + " and " + SECRET_KEY);
         }
         return Optional.of(new StoreCredentials(accessKey, secretKey));
+    }
+
+    public static StoreCredentials of(Security security) {
+        return new StoreCredentials(security.storeAccessKey(), security.storeSecretKey());
     }
 
     public AwsCredentialsProvider provider() {

@@ -16,7 +16,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -132,8 +132,8 @@ public final class Exchange {
 
     private static void await(Future<Void> write) throws ClientGoneException {
         try {
-            write.toCompletionStage().toCompletableFuture().join();
-        } catch (CompletionException e) {
+            write.toCompletionStage().toCompletableFuture().get();
+        } catch (ExecutionException | InterruptedException e) {
             throw new ClientGoneException();
         }
     }

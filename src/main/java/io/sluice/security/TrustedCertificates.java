@@ -1,4 +1,4 @@
-package io.sluice.blob.s3;
+package io.sluice.security;
 
 import java.io.IOException;
 import java.io.InputStream;
