@@ -2,6 +2,8 @@ package io.sluice.launch;
 
 import java.util.ArrayList;
 import java.util.List;
+import io.sluice.security.SecurityOption;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -44,7 +46,10 @@ public final class ClusterOptions {
     @Option(names = "--store-arg", description = "One more argument for the store.")
     List<String> storeArguments = new ArrayList<>();
 
-    /** Reads options as {@code sluice up} does. A later value replaces an earlier one. */
+    @Mixin
+SecurityOption securityOption = new SecurityOption();
+
+/** Reads options as {@code sluice up} does. A later value replaces an earlier one. */
     public static ClusterOptions parse(List<String> arguments) {
         ClusterOptions options = new ClusterOptions();
         new CommandLine(options).setOverwrittenOptionsAllowed(true).parseArgs(arguments.toArray(String[]::new));

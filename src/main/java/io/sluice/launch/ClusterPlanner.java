@@ -1,6 +1,7 @@
 package io.sluice.launch;
 
 import io.sluice.launch.Member.Role;
+import io.sluice.security.Security;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +83,9 @@ final class ClusterPlanner {
         List<String> arguments =
                 new ArrayList<>(List.of(role.name().toLowerCase(Locale.ROOT), "--dir", dataDir, "--port", "" + port));
         arguments.addAll(extra);
-        String url = (role == Role.COORDINATOR ? "tcp://" : "http://") + Ports.HOST + ":" + port;
+        Security security = options.securityOption.security();
+if (security != null) arguments.addAll(List.of(Member.SECURITY, security.directory().toString()));
+String url = (role == Role.COORDINATOR ? "tcp://" : security == null ? "http://" : "https://") + Ports.HOST + ":" + port;
         String log = directory.resolve("logs").resolve(name + ".log").toString();
         return new Member(name, role, 0, url, dataDir, log, arguments, environment);
     }

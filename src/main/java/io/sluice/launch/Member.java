@@ -2,6 +2,8 @@ package io.sluice.launch;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.sluice.security.Security;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -29,7 +31,9 @@ public record Member(
         List<String> arguments,
         Map<String, String> environment) {
 
-    /** In the order of starting. */
+    static final String SECURITY = "--security";
+
+/** In the order of starting. */
     public enum Role {
         @JsonProperty("store")
         STORE,
@@ -43,7 +47,13 @@ public record Member(
         return new Member(name, role, newPid, url, dataDir, log, arguments, environment);
     }
 
-    public int port() {
+    /** What it was started with, which a client needs too; null if it is not secured. */
+public @Nullable Security security() {
+int option = arguments.indexOf(SECURITY);
+return option < 0 ? null : new Security(Path.of(arguments.get(option + 1)));
+}
+
+public int port() {
         return URI.create(url).getPort();
     }
 

@@ -1,5 +1,7 @@
 package io.sluice.launch;
 
+import io.sluice.security.Security;
+import javax.net.ssl.HttpsURLConnection;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -52,7 +54,9 @@ final class Processes {
         try {
             var connection = (HttpURLConnection)
                     URI.create(member.url() + "/_ready").toURL().openConnection();
-            connection.setConnectTimeout(1000);
+            Security security = member.security();
+if (security != null) ((HttpsURLConnection) connection).setSSLSocketFactory(security.clientContext().getSocketFactory());
+connection.setConnectTimeout(1000);
             connection.setReadTimeout(5000);
             int status = connection.getResponseCode();
             connection.disconnect();
