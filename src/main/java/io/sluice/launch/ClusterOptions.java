@@ -1,10 +1,10 @@
 package io.sluice.launch;
 
+import io.sluice.security.SecurityOption;
 import java.util.ArrayList;
 import java.util.List;
-import io.sluice.security.SecurityOption;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The shape of a local cluster: the options of {@code sluice up}. */
@@ -47,9 +47,9 @@ public final class ClusterOptions {
     List<String> storeArguments = new ArrayList<>();
 
     @Mixin
-SecurityOption securityOption = new SecurityOption();
+    SecurityOption securityOption = new SecurityOption();
 
-/** Reads options as {@code sluice up} does. A later value replaces an earlier one. */
+    /** Reads options as {@code sluice up} does. A later value replaces an earlier one. */
     public static ClusterOptions parse(List<String> arguments) {
         ClusterOptions options = new ClusterOptions();
         new CommandLine(options).setOverwrittenOptionsAllowed(true).parseArgs(arguments.toArray(String[]::new));

@@ -84,8 +84,10 @@ final class ClusterPlanner {
                 new ArrayList<>(List.of(role.name().toLowerCase(Locale.ROOT), "--dir", dataDir, "--port", "" + port));
         arguments.addAll(extra);
         Security security = options.securityOption.security();
-if (security != null) arguments.addAll(List.of(Member.SECURITY, security.directory().toString()));
-String url = (role == Role.COORDINATOR ? "tcp://" : security == null ? "http://" : "https://") + Ports.HOST + ":" + port;
+        if (security != null)
+            arguments.addAll(List.of(Member.SECURITY, security.directory().toString()));
+        String url = (role == Role.COORDINATOR ? "tcp://" : security == null ? "http://" : "https://") + Ports.HOST
+                + ":" + port;
         String log = directory.resolve("logs").resolve(name + ".log").toString();
         return new Member(name, role, 0, url, dataDir, log, arguments, environment);
     }

@@ -3,7 +3,6 @@ package io.sluice.launch;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sluice.security.Security;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of cluster.json. Scripts rely on the first five fields.
@@ -33,7 +33,7 @@ public record Member(
 
     static final String SECURITY = "--security";
 
-/** In the order of starting. */
+    /** In the order of starting. */
     public enum Role {
         @JsonProperty("store")
         STORE,
@@ -48,12 +48,12 @@ public record Member(
     }
 
     /** What it was started with, which a client needs too; null if it is not secured. */
-public @Nullable Security security() {
-int option = arguments.indexOf(SECURITY);
-return option < 0 ? null : new Security(Path.of(arguments.get(option + 1)));
-}
+    public @Nullable Security security() {
+        int option = arguments.indexOf(SECURITY);
+        return option < 0 ? null : new Security(Path.of(arguments.get(option + 1)));
+    }
 
-public int port() {
+    public int port() {
         return URI.create(url).getPort();
     }
 

@@ -1,7 +1,6 @@
 package io.sluice.launch;
 
 import io.sluice.security.Security;
-import javax.net.ssl.HttpsURLConnection;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import javax.net.ssl.HttpsURLConnection;
 
 /** Starts, signals and waits for the process of one member. */
 final class Processes {
@@ -55,8 +55,10 @@ final class Processes {
             var connection = (HttpURLConnection)
                     URI.create(member.url() + "/_ready").toURL().openConnection();
             Security security = member.security();
-if (security != null) ((HttpsURLConnection) connection).setSSLSocketFactory(security.clientContext().getSocketFactory());
-connection.setConnectTimeout(1000);
+            if (security != null)
+                ((HttpsURLConnection) connection)
+                        .setSSLSocketFactory(security.clientContext().getSocketFactory());
+            connection.setConnectTimeout(1000);
             connection.setReadTimeout(5000);
             int status = connection.getResponseCode();
             connection.disconnect();

@@ -1,20 +1,5 @@
 package io.sluice.rest;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,16 +7,31 @@ import io.sluice.launch.TestCluster;
 import io.sluice.security.Role;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.ClientTlsStrategyBuilder;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.message.BasicHeader;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
@@ -53,10 +53,12 @@ class OfficialClientsIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--nodes=2", "--security=" + SECURITY.directory());
 
-    private static final HttpClient HTTPS = HttpClient.newBuilder().sslContext(SECURITY.clientContext()).build();
+    private static final HttpClient HTTPS =
+            HttpClient.newBuilder().sslContext(SECURITY.clientContext()).build();
     private static final String INDEX = "java-items";
     private static final List<Item> ITEMS = IntStream.range(0, 250)
-            .mapToObj(n -> new Item("sku/" + n + " é", n % 2 == 1 ? "red wool scarf" : "blue cotton shirt", "brand-" + n % 5, n))
+            .mapToObj(n -> new Item(
+                    "sku/" + n + " é", n % 2 == 1 ? "red wool scarf" : "blue cotton shirt", "brand-" + n % 5, n))
             .toList();
 
     private static OpenSearchClient client;
@@ -73,9 +75,12 @@ class OfficialClientsIT {
 
     @BeforeAll
     static void connectAndLoad() throws IOException {
-        HttpHost[] hosts = urls().stream().map(url -> HttpHost.create(URI.create(url))).toArray(HttpHost[]::new);
+        HttpHost[] hosts =
+                urls().stream().map(url -> HttpHost.create(URI.create(url))).toArray(HttpHost[]::new);
         var connections = PoolingAsyncClientConnectionManagerBuilder.create()
-                .setTlsStrategy(ClientTlsStrategyBuilder.create().setSslContext(SECURITY.clientContext()).buildAsync())
+                .setTlsStrategy(ClientTlsStrategyBuilder.create()
+                        .setSslContext(SECURITY.clientContext())
+                        .buildAsync())
                 .build();
         client = new OpenSearchClient(ApacheHttpClient5TransportBuilder.builder(hosts)
                 .setMapper(new JacksonJsonpMapper())
@@ -84,12 +89,16 @@ class OfficialClientsIT {
                 .setCompressionEnabled(true)
                 .setChunkedEnabled(true)
                 .build());
-        var created = client.indices().create(index -> index.index(INDEX)
-                .settings(settings -> settings.numberOfShards(3).numberOfReplicas(1))
-                .mappings(mappings -> mappings.properties("brand", type -> type.keyword(same -> same)).properties("price", type -> type.integer(same -> same))));
+        var created = client.indices()
+                .create(index -> index.index(INDEX)
+                        .settings(settings -> settings.numberOfShards(3).numberOfReplicas(1))
+                        .mappings(mappings -> mappings.properties("brand", type -> type.keyword(same -> same))
+                                .properties("price", type -> type.integer(same -> same))));
         assertThat(created.shardsAcknowledged()).isTrue();
-        try (BulkIngester<Void> ingester = BulkIngester.of(options -> options.client(client).maxOperations(60))) {
-            ITEMS.forEach(item -> ingester.add(operation -> operation.index(put -> put.index(INDEX).id(item.sku()).document(item))));
+        try (BulkIngester<Void> ingester =
+                BulkIngester.of(options -> options.client(client).maxOperations(60))) {
+            ITEMS.forEach(item -> ingester.add(operation ->
+                    operation.index(put -> put.index(INDEX).id(item.sku()).document(item))));
         }
         client.indices().refresh(refresh -> refresh.index(INDEX));
     }
@@ -102,69 +111,128 @@ class OfficialClientsIT {
 
     @Test
     void javaSearchesSortsAndAggregates() throws IOException {
-        SearchResponse<Item> found = client.search(search -> search.index(INDEX).size(2)
-                .query(query -> query.match(match -> match.field("title").query(FieldValue.of("scarf"))))
-                .sort(sort -> sort.field(field -> field.field("price").order(SortOrder.Desc)))
-                .aggregations("brands", facet -> facet.terms(terms -> terms.field("brand")).aggregations("top", top -> top.max(max -> max.field("price")))),
+        SearchResponse<Item> found = client.search(
+                search -> search.index(INDEX)
+                        .size(2)
+                        .query(query ->
+                                query.match(match -> match.field("title").query(FieldValue.of("scarf"))))
+                        .sort(sort -> sort.field(field -> field.field("price").order(SortOrder.Desc)))
+                        .aggregations(
+                                "brands",
+                                facet -> facet.terms(terms -> terms.field("brand"))
+                                        .aggregations("top", top -> top.max(max -> max.field("price")))),
                 Item.class);
         assertThat(found.hits().total().value()).isEqualTo(125);
         assertThat(found.hits().hits()).extracting(Hit::source).containsExactly(ITEMS.get(249), ITEMS.get(247));
         assertThat(found.aggregations().get("brands").sterms().buckets().array())
-                .extracting(bucket -> bucket.key() + " " + bucket.docCount() + " " + bucket.aggregations().get("top").max().value())
-                .containsExactly("brand-0 25 245.0", "brand-1 25 241.0", "brand-2 25 247.0", "brand-3 25 243.0", "brand-4 25 249.0");
+                .extracting(bucket -> bucket.key() + " " + bucket.docCount() + " "
+                        + bucket.aggregations().get("top").max().value())
+                .containsExactly(
+                        "brand-0 25 245.0",
+                        "brand-1 25 241.0",
+                        "brand-2 25 247.0",
+                        "brand-3 25 243.0",
+                        "brand-4 25 249.0");
         assertThat(client.count(count -> count.index(INDEX)).count()).isEqualTo(250);
     }
 
     @Test
     void javaScrollsThroughEveryItemOnce() throws IOException {
-        SearchResponse<Item> first = client.search(search -> search.index(INDEX).size(40).scroll(keep -> keep.time("1m")), Item.class);
+        SearchResponse<Item> first =
+                client.search(search -> search.index(INDEX).size(40).scroll(keep -> keep.time("1m")), Item.class);
         List<Item> seen = new ArrayList<>();
         List<Hit<Item>> page = first.hits().hits();
         while (!page.isEmpty()) {
             page.forEach(hit -> seen.add(hit.source()));
-            page = client.scroll(next -> next.scrollId(first.scrollId()).scroll(keep -> keep.time("1m")), Item.class).hits().hits();
+            page = client.scroll(next -> next.scrollId(first.scrollId()).scroll(keep -> keep.time("1m")), Item.class)
+                    .hits()
+                    .hits();
         }
         assertThat(seen).containsExactlyInAnyOrderElementsOf(ITEMS);
-        assertThat(client.clearScroll(clear -> clear.scrollId(first.scrollId())).succeeded()).isTrue();
+        assertThat(client.clearScroll(clear -> clear.scrollId(first.scrollId())).succeeded())
+                .isTrue();
     }
 
     @Test
     void javaWritesReadsAndDeletesOneDocument() throws IOException {
         Item item = ITEMS.getFirst();
-        assertThat(client.index(put -> put.index("java-auto").id(item.sku()).document(item).refresh(Refresh.WaitFor)).result()).isEqualTo(Result.Created);
-        client.<Item, Map<String, Integer>>update(update -> update.index("java-auto").id(item.sku()).doc(Map.of("price", 9)), Item.class);
-        assertThat(client.get(get -> get.index("java-auto").id(item.sku()), Item.class).source().price()).isEqualTo(9);
-        assertThat(client.mget(get -> get.index("java-auto").ids(item.sku(), "absent"), Item.class).docs())
-                .extracting(doc -> doc.result().found()).containsExactly(true, false);
-        assertThat(client.delete(delete -> delete.index("java-auto").id(item.sku())).result()).isEqualTo(Result.Deleted);
-        assertThat(client.indices().delete(delete -> delete.index("java-auto")).acknowledged()).isTrue();
+        assertThat(client.index(put -> put.index("java-auto")
+                                .id(item.sku())
+                                .document(item)
+                                .refresh(Refresh.WaitFor))
+                        .result())
+                .isEqualTo(Result.Created);
+        client.<Item, Map<String, Integer>>update(
+                update -> update.index("java-auto").id(item.sku()).doc(Map.of("price", 9)), Item.class);
+        assertThat(client.get(get -> get.index("java-auto").id(item.sku()), Item.class)
+                        .source()
+                        .price())
+                .isEqualTo(9);
+        assertThat(client.mget(get -> get.index("java-auto").ids(item.sku(), "absent"), Item.class)
+                        .docs())
+                .extracting(doc -> doc.result().found())
+                .containsExactly(true, false);
+        assertThat(client.delete(delete -> delete.index("java-auto").id(item.sku()))
+                        .result())
+                .isEqualTo(Result.Deleted);
+        assertThat(client.indices().delete(delete -> delete.index("java-auto")).acknowledged())
+                .isTrue();
         assertThatThrownBy(() -> client.count(count -> count.index("java-auto")))
-                .isInstanceOfSatisfying(OpenSearchException.class, e -> assertThat(e.error().type()).isEqualTo("index_not_found_exception"));
+                .isInstanceOfSatisfying(
+                        OpenSearchException.class,
+                        e -> assertThat(e.error().type()).isEqualTo("index_not_found_exception"));
     }
 
     @Test
     void javaReadsTheClustersState() throws IOException {
         assertThat(client.info().version().distribution()).isEqualTo("opensearch");
-        assertThat(client.cluster().health(health -> health.index(INDEX).waitForStatus(HealthStatus.Green)).activeShards()).isEqualTo(6);
-        client.indices().updateAliases(aliases -> aliases.actions(action -> action.add(add -> add.index(INDEX).alias("live").isWriteIndex(true))));
+        assertThat(client.cluster()
+                        .health(health -> health.index(INDEX).waitForStatus(HealthStatus.Green))
+                        .activeShards())
+                .isEqualTo(6);
+        client.indices()
+                .updateAliases(aliases -> aliases.actions(action ->
+                        action.add(add -> add.index(INDEX).alias("live").isWriteIndex(true))));
         var index = client.indices().get(get -> get.index("live")).get(INDEX);
         assertThat(index.aliases().get("live").isWriteIndex()).isTrue();
         assertThat(index.mappings().properties().get("price").isInteger()).isTrue();
         assertThat(index.settings().index().numberOfShards()).isEqualTo(3);
-        assertThat(client.cat().shards(shards -> shards.index(INDEX)).valueBody()).hasSize(6);
-        assertThat(client.cat().indices(indices -> indices.index(INDEX)).valueBody().getFirst().docsCount()).isEqualTo("250");
+        assertThat(client.cat().shards(shards -> shards.index(INDEX)).valueBody())
+                .hasSize(6);
+        assertThat(client.cat()
+                        .indices(indices -> indices.index(INDEX))
+                        .valueBody()
+                        .getFirst()
+                        .docsCount())
+                .isEqualTo("250");
         assertThat(client.nodes().info().nodes()).containsOnlyKeys("node-1", "node-2");
-        assertThat(client.nodes().stats().nodes().get("node-1").jvm().mem().heapUsedInBytes()).isPositive();
-        assertThat(client.indices().stats(stats -> stats.index(INDEX)).all().primaries().docs().count()).isEqualTo(250);
+        assertThat(client.nodes().stats().nodes().get("node-1").jvm().mem().heapUsedInBytes())
+                .isPositive();
+        assertThat(client.indices()
+                        .stats(stats -> stats.index(INDEX))
+                        .all()
+                        .primaries()
+                        .docs()
+                        .count())
+                .isEqualTo(250);
     }
 
     @Test
     void javaScriptPassesItsOwnTests() throws Exception {
         Path folder = Path.of("src/test/js");
-        assertThat(folder.resolve("node_modules")).as("run `npm ci` in %s", folder).exists();
-        ProcessBuilder npm = new ProcessBuilder("npm", "test").directory(folder.toFile()).redirectErrorStream(true);
-        npm.environment().putAll(Map.of("SLUICE_URLS", String.join(",", urls()), "SLUICE_CA", SECURITY.authorityFile().toString(),
-                "SLUICE_PASSWORD", SECURITY.password("admin")));
+        assertThat(folder.resolve("node_modules"))
+                .as("run `npm ci` in %s", folder)
+                .exists();
+        ProcessBuilder npm =
+                new ProcessBuilder("npm", "test").directory(folder.toFile()).redirectErrorStream(true);
+        npm.environment()
+                .putAll(Map.of(
+                        "SLUICE_URLS",
+                        String.join(",", urls()),
+                        "SLUICE_CA",
+                        SECURITY.authorityFile().toString(),
+                        "SLUICE_PASSWORD",
+                        SECURITY.password("admin")));
         Process process = npm.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isZero();
@@ -188,11 +256,14 @@ class OfficialClientsIT {
             """)
     void everyEndpointRefusesALesserRole(Role needed, String method, String paths) throws Exception {
         for (String path : paths.split(" ", -1)) {
-            assertThat(call(method, path + "?probe", null).statusCode()).as(path).isEqualTo(401);
+            assertThat(call(method, path + "?probe", null).statusCode())
+                    .as(path)
+                    .isEqualTo(401);
             for (Role role : Role.values()) {
                 HttpResponse<String> answer = call(method, path + "?probe", role);
                 assertThat(answer.statusCode()).as("%s as %s", path, role).isEqualTo(role.includes(needed) ? 400 : 403);
-                if (!method.equals("HEAD")) assertThat(answer.body()).contains(role.includes(needed) ? "[probe]" : "security_exception");
+                if (!method.equals("HEAD"))
+                    assertThat(answer.body()).contains(role.includes(needed) ? "[probe]" : "security_exception");
             }
         }
     }
@@ -201,18 +272,29 @@ class OfficialClientsIT {
     void onlyReadinessIsOpenAndNothingSpeaksPlainHttp() throws Exception {
         assertThat(call("GET", "/_ready", null).statusCode()).isEqualTo(200);
         for (String url : List.of(CLUSTER.url(), CLUSTER.url("store"))) {
-            HttpRequest plain = HttpRequest.newBuilder(URI.create(url.replace("https", "http"))).build();
-            assertThatThrownBy(() -> HTTPS.send(plain, HttpResponse.BodyHandlers.discarding())).isInstanceOf(IOException.class);
+            HttpRequest plain = HttpRequest.newBuilder(URI.create(url.replace("https", "http")))
+                    .build();
+            assertThatThrownBy(() -> HTTPS.send(plain, HttpResponse.BodyHandlers.discarding()))
+                    .isInstanceOf(IOException.class);
         }
-        HttpRequest storeAdmin = HttpRequest.newBuilder(URI.create(CLUSTER.url("store") + "/_admin/stats")).build();
-        assertThat(HTTPS.send(storeAdmin, HttpResponse.BodyHandlers.discarding()).statusCode()).isIn(401, 403);
+        HttpRequest storeAdmin = HttpRequest.newBuilder(URI.create(CLUSTER.url("store") + "/_admin/stats"))
+                .build();
+        assertThat(HTTPS.send(storeAdmin, HttpResponse.BodyHandlers.discarding())
+                        .statusCode())
+                .isIn(401, 403);
     }
 
     @Test
     void noSecretIsInALogOrACommandLine() throws IOException {
         for (var member : CLUSTER.launcher().members()) {
-            String exposed = Files.readString(Path.of(member.log())) + member.process().orElseThrow().info().commandLine().orElseThrow();
-            assertThat(exposed).doesNotContain(SECURITY.password("admin"), SECURITY.authorization("admin"), SECURITY.storeSecretKey(), "PRIVATE KEY");
+            String exposed = Files.readString(Path.of(member.log()))
+                    + member.process().orElseThrow().info().commandLine().orElseThrow();
+            assertThat(exposed)
+                    .doesNotContain(
+                            SECURITY.password("admin"),
+                            SECURITY.authorization("admin"),
+                            SECURITY.storeSecretKey(),
+                            "PRIVATE KEY");
         }
     }
 
@@ -221,7 +303,8 @@ class OfficialClientsIT {
     }
 
     private static HttpResponse<String> call(String method, String path, @Nullable Role user) throws Exception {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(CLUSTER.url() + path)).method(method, HttpRequest.BodyPublishers.noBody());
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(CLUSTER.url() + path))
+                .method(method, HttpRequest.BodyPublishers.noBody());
         if (user != null) request.header("Authorization", SECURITY.authorization(user.toString()));
         return HTTPS.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }

@@ -1,6 +1,10 @@
 package io.sluice.rest.admin;
 
+import static io.sluice.launch.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.TestCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -9,13 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.launch.TestCluster.eventually;
-
-import io.sluice.launch.TestCluster;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminIT {
@@ -54,7 +53,11 @@ class AdminIT {
     void firstWritesOnEveryNodeAtOnceCreateOneIndex() {
         try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
             IntStream.range(0, 30)
-                    .mapToObj(n -> CompletableFuture.runAsync(() -> CLUSTER.callOn("node-" + (n % 3 + 1), "PUT", "/caf%C3%A9/_doc/" + n + "?refresh", "{}").ok(), clients))
+                    .mapToObj(n -> CompletableFuture.runAsync(
+                            () -> CLUSTER.callOn(
+                                            "node-" + (n % 3 + 1), "PUT", "/caf%C3%A9/_doc/" + n + "?refresh", "{}")
+                                    .ok(),
+                            clients))
                     .toList()
                     .forEach(CompletableFuture::join);
         }
@@ -63,24 +66,41 @@ class AdminIT {
 
     @Test
     void anAliasSwapIsAtomicAndHoldsOnEveryNodeOnceAcknowledged() throws Exception {
-        for (String index : List.of("blue", "green")) CLUSTER.call("PUT", "/" + index + "/_doc/1?refresh", "{}").ok();
+        for (String index : List.of("blue", "green"))
+            CLUSTER.call("PUT", "/" + index + "/_doc/1?refresh", "{}").ok();
         CLUSTER.call("PUT", "/blue/_alias/live", "").ok();
         AtomicBoolean swapping = new AtomicBoolean(true);
         CompletableFuture<Void> shopper = CompletableFuture.runAsync(() -> {
-            while (swapping.get()) assertThat(CLUSTER.callOn("node-2", "GET", "/live/_count", "").ok().path("count").asInt()).isOne();
+            while (swapping.get())
+                assertThat(CLUSTER.callOn("node-2", "GET", "/live/_count", "")
+                                .ok()
+                                .path("count")
+                                .asInt())
+                        .isOne();
         });
         try {
             for (int swap = 0; swap < 10; swap++) {
                 String to = swap % 2 == 0 ? "green" : "blue";
-                String actions = "{\"actions\": [{\"remove\": {\"index\": \"*\", \"alias\": \"live\"}}, {\"add\": {\"index\": \"" + to + "\", \"alias\": \"live\"}}]}";
-                assertThat(CLUSTER.call("POST", "/_aliases", actions).ok().path("acknowledged").asBoolean()).isTrue();
-                assertThat(CLUSTER.callOn("node-3", "GET", "/live/_search", "").ok().at("/hits/hits/0/_index").asText()).isEqualTo(to);
+                String actions =
+                        "{\"actions\": [{\"remove\": {\"index\": \"*\", \"alias\": \"live\"}}, {\"add\": {\"index\": \""
+                                + to + "\", \"alias\": \"live\"}}]}";
+                assertThat(CLUSTER.call("POST", "/_aliases", actions)
+                                .ok()
+                                .path("acknowledged")
+                                .asBoolean())
+                        .isTrue();
+                assertThat(CLUSTER.callOn("node-3", "GET", "/live/_search", "")
+                                .ok()
+                                .at("/hits/hits/0/_index")
+                                .asText())
+                        .isEqualTo(to);
             }
         } finally {
             swapping.set(false);
         }
         shopper.get();
-        String halfValid = "{\"actions\": [{\"remove\": {\"index\": \"blue\", \"alias\": \"live\"}}, {\"add\": {\"index\": \"absent\", \"alias\": \"live\"}}]}";
+        String halfValid =
+                "{\"actions\": [{\"remove\": {\"index\": \"blue\", \"alias\": \"live\"}}, {\"add\": {\"index\": \"absent\", \"alias\": \"live\"}}]}";
         assertThat(CLUSTER.call("POST", "/_aliases", halfValid).status()).isEqualTo(404);
         assertThat(CLUSTER.get("/_cat/aliases?h=alias,index").body()).isEqualTo("live blue\n");
     }
@@ -91,9 +111,14 @@ class AdminIT {
                 {"settings": {"number_of_shards": 3}, "mappings": {"properties": {"seller": {"type": "keyword"}}},
                  "aliases": {"mine": {"routing": "me", "filter": {"term": {"seller": "me"}}}}}""");
         CLUSTER.call("PUT", "/mine/_doc/1?refresh", "{\"seller\": \"me\"}").ok();
-        CLUSTER.call("PUT", "/items/_doc/2?routing=me&refresh", "{\"seller\": \"you\"}").ok();
+        CLUSTER.call("PUT", "/items/_doc/2?routing=me&refresh", "{\"seller\": \"you\"}")
+                .ok();
         String everything = "{\"aggs\": {\"all\": {\"global\": {}}}}";
-        assertThat(CLUSTER.call("POST", "/items/_search?routing=me", everything).ok().at("/hits/total/value").asInt()).isEqualTo(2);
+        assertThat(CLUSTER.call("POST", "/items/_search?routing=me", everything)
+                        .ok()
+                        .at("/hits/total/value")
+                        .asInt())
+                .isEqualTo(2);
         JsonNode found = CLUSTER.call("POST", "/mine/_search", everything).ok();
         assertThat(found.at("/hits/hits").findValuesAsText("_routing")).containsExactly("me");
         assertThat(found.at("/aggregations/all/doc_count").asInt()).isOne();
@@ -103,11 +128,22 @@ class AdminIT {
     @Test
     void settingsTakeEffect() {
         CLUSTER.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
-        CLUSTER.call("PUT", "/items/_settings", "{\"index\": {\"number_of_replicas\": 2, \"max_result_window\": 5, \"mapping.total_fields.limit\": 1}}").ok();
-        assertThat(CLUSTER.get("/_cluster/health?wait_for_status=green&timeout=60s").ok().path("active_shards").asInt()).isEqualTo(3);
+        CLUSTER.call(
+                        "PUT",
+                        "/items/_settings",
+                        "{\"index\": {\"number_of_replicas\": 2, \"max_result_window\": 5, \"mapping.total_fields.limit\": 1}}")
+                .ok();
+        assertThat(CLUSTER.get("/_cluster/health?wait_for_status=green&timeout=60s")
+                        .ok()
+                        .path("active_shards")
+                        .asInt())
+                .isEqualTo(3);
         assertThat(CLUSTER.get("/items/_search?size=6").status()).isEqualTo(400);
-        assertThat(CLUSTER.call("PUT", "/items/_doc/1", "{\"a\": 1, \"b\": 2}").status()).isEqualTo(400);
-        assertThat(CLUSTER.call("PUT", "/items/_settings", "{\"number_of_shards\": 2}").body()).contains("non dynamic");
+        assertThat(CLUSTER.call("PUT", "/items/_doc/1", "{\"a\": 1, \"b\": 2}").status())
+                .isEqualTo(400);
+        assertThat(CLUSTER.call("PUT", "/items/_settings", "{\"number_of_shards\": 2}")
+                        .body())
+                .contains("non dynamic");
         CLUSTER.call("PUT", "/items/_settings", "{\"blocks.write\": true}").ok();
         assertThat(CLUSTER.call("PUT", "/items/_doc/1", "{}").status()).isEqualTo(403);
         CLUSTER.call("PUT", "/items/_settings", "{\"blocks.write\": null}").ok();
@@ -119,18 +155,27 @@ class AdminIT {
         CLUSTER.createIndex("items", "{}");
         CLUSTER.call("PUT", "/items/_doc/1?refresh", "{}").ok();
         String target = CLUSTER.nodesHolding("items", 0, false).getFirst();
-        String move = "{\"commands\": [{\"move\": {\"index\": \"items\", \"shard\": 0, \"from_node\": \"%s\", \"to_node\": \"%s\"}}]}";
-        assertThat(CLUSTER.call("POST", "/_cluster/reroute", move.formatted("nowhere", target)).status()).isEqualTo(400);
-        CLUSTER.call("POST", "/_cluster/reroute", move.formatted(CLUSTER.primaryOf("items", 0), target)).ok();
+        String move =
+                "{\"commands\": [{\"move\": {\"index\": \"items\", \"shard\": 0, \"from_node\": \"%s\", \"to_node\": \"%s\"}}]}";
+        assertThat(CLUSTER.call("POST", "/_cluster/reroute", move.formatted("nowhere", target))
+                        .status())
+                .isEqualTo(400);
+        CLUSTER.call("POST", "/_cluster/reroute", move.formatted(CLUSTER.primaryOf("items", 0), target))
+                .ok();
         eventually(() -> assertThat(CLUSTER.primaryOf("items", 0)).isEqualTo(target));
 
         String drain = "/_nodes/" + target + "/_drain";
-        assertThat(CLUSTER.call("POST", drain, "").ok().path("draining").asBoolean()).isTrue();
-        eventually(() -> assertThat(CLUSTER.get(drain).ok().path("done").asBoolean()).isTrue());
+        assertThat(CLUSTER.call("POST", drain, "").ok().path("draining").asBoolean())
+                .isTrue();
+        eventually(() ->
+                assertThat(CLUSTER.get(drain).ok().path("done").asBoolean()).isTrue());
         CLUSTER.awaitGreen();
-        assertThat(CLUSTER.get("/_cat/shards?format=json").ok().findValuesAsText("node")).hasSize(2).doesNotContain(target);
+        assertThat(CLUSTER.get("/_cat/shards?format=json").ok().findValuesAsText("node"))
+                .hasSize(2)
+                .doesNotContain(target);
         assertThat(CLUSTER.get("/_cat/shards?h=docs").body()).isEqualTo("1\n1\n");
-        assertThat(CLUSTER.call("DELETE", drain, "").ok().path("draining").asBoolean()).isFalse();
+        assertThat(CLUSTER.call("DELETE", drain, "").ok().path("draining").asBoolean())
+                .isFalse();
     }
 
     @Test
@@ -139,7 +184,9 @@ class AdminIT {
         String replica = CLUSTER.nodesHolding("items", 0, false).getFirst();
         CLUSTER.storeFaults("{\"clients\": [\"" + replica + "\"], \"errorRate\": 1}");
         try {
-            eventually(() -> assertThat(CLUSTER.get("/_cat/segment_replication?h=target_node,refusing").body()).contains(replica + " true"));
+            eventually(() -> assertThat(CLUSTER.get("/_cat/segment_replication?h=target_node,refusing")
+                            .body())
+                    .contains(replica + " true"));
             TestCluster.Response health = CLUSTER.get("/_cluster/health?wait_for_status=green&timeout=50ms");
             assertThat(health.status()).isEqualTo(408);
             assertThat(health.json().path("status").asText()).isEqualTo("yellow");
