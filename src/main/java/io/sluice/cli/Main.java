@@ -1,5 +1,7 @@
 package io.sluice.cli;
 
+import io.sluice.bench.BenchCommand;
+import io.sluice.bench.DemoCommand;
 import io.sluice.common.Failures;
 import io.sluice.coordinator.CoordinatorCommand;
 import io.sluice.launch.DownCommand;
@@ -8,6 +10,7 @@ import io.sluice.launch.UpCommand;
 import io.sluice.security.SecureCommand;
 import io.sluice.security.UserCommand;
 import io.sluice.store.StoreCommand;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,8 @@ import picocli.CommandLine.ScopeType;
             SecureCommand.class,
             UserCommand.class,
             StoreCommand.class,
+            DemoCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {
@@ -69,7 +74,7 @@ public final class Main {
 
     private static String describe(Throwable failure) {
         // The message of a file system's exception is often the bare path.
-        boolean needsType = failure.getMessage() == null || failure instanceof java.nio.file.FileSystemException;
+        boolean needsType = failure.getMessage() == null || failure instanceof FileSystemException;
         String text = needsType ? failure.toString() : String.valueOf(failure.getMessage());
         Throwable cause = failure.getCause();
         return cause == null || text.contains(String.valueOf(cause.getMessage()))

@@ -72,6 +72,13 @@ public final class LocalCluster {
 
     /** Starts a stopped member again, and returns once it listens. */
     public Member start(String name) throws IOException, InterruptedException {
+        Member started = launch(name);
+        Processes.await(started, Processes::listens, Instant.now().plus(START_LIMIT));
+        return started;
+    }
+
+    /** As {@link #start}, without the wait. */
+    public Member launch(String name) throws IOException, InterruptedException {
         Member stopped = member(name);
         Processes.awaitEnd(stopped, Instant.now().plusSeconds(2));
         exclusively(() -> {
@@ -81,9 +88,7 @@ public final class LocalCluster {
             }
             spawn(member -> member.name().equals(name));
         });
-        Member started = member(name);
-        Processes.await(started, Processes::listens, Instant.now().plus(START_LIMIT));
-        return started;
+        return member(name);
     }
 
     /** Waits until the chosen members are ready, which for a node means that it has joined. */

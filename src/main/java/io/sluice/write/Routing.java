@@ -13,7 +13,16 @@ public final class Routing {
     /** The shard number for a key: the routing of a document, or its id if it has none. */
     public static int shardOf(IndexMetadata index, String key) {
         int slots = index.settings().path("number_of_routing_shards").asInt(defaultSlots(index.shards()));
-        return Math.floorMod(hash(key), slots) / (slots / index.shards());
+        return shardOf(index.shards(), slots, key);
+    }
+
+    /** The same, for an index that does not set {@code number_of_routing_shards}. */
+    public static int shardOf(int shards, String key) {
+        return shardOf(shards, defaultSlots(shards), key);
+    }
+
+    private static int shardOf(int shards, int slots, String key) {
+        return Math.floorMod(hash(key), slots) / (slots / shards);
     }
 
     /** OpenSearch hashes into more slots than shards, to leave room for splitting them. */

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -109,7 +110,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         if (Files.exists(directory.resolve("cluster.json"))) launcher().killAll();
         Runtime.getRuntime().removeShutdownHook(killOnExit);
         ports.close();
-        org.apache.lucene.util.IOUtils.rm(directory);
+        IOUtils.rm(directory);
     }
 
     private void printLogsIfFailed(ExtensionContext context) {
@@ -168,8 +169,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     /** Empties a stopped member's disk. */
     public void wipe(String name) {
-        unchecked(() -> org.apache.lucene.util.IOUtils.rm(
-                Path.of(launcher().member(name).dataDir())));
+        unchecked(() -> IOUtils.rm(Path.of(launcher().member(name).dataDir())));
     }
 
     /** Replaces the store's injected faults. {@code {}} removes them. */

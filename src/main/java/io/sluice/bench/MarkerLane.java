@@ -1,0 +1,139 @@
+package io.sluice.bench;
+
+import io.sluice.bench.client.Client;
+import io.sluice.bench.client.Reply;
+import io.sluice.bench.client.Request;
+import io.sluice.bench.client.Topology;
+import io.sluice.bench.measure.Count;
+import io.sluice.bench.measure.Meter;
+import io.sluice.bench.measure.Timing;
+import io.sluice.bench.traffic.Part;
+import io.sluice.bench.verify.Answer;
+import io.sluice.bench.verify.MarkerBoard;
+import io.sluice.bench.verify.WrongAnswer;
+import io.sluice.write.Routing;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Measures freshness for one period: writes markers and polls for them as their boards say. It runs on one event loop. */
+final class MarkerLane {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(10);
+
+    private record Shard(int number, String markerId, String routing, MarkerBoard board) {}
+
+    private final Client client;
+    private final Topology topology;
+    private final BenchIndex index;
+    private final LongSupplier risingNumbers;
+    private final Meter meter;
+    private final Shard[] shards;
+    private int turn;
+
+    MarkerLane(Client client, Topology topology, BenchIndex index, Part part, LongSupplier risingNumbers, Meter meter) {
+        this.client = client;
+        this.topology = topology;
+        this.index = index;
+        this.risingNumbers = risingNumbers;
+        this.meter = meter;
+        this.shards = new Shard[index.shape().shards()];
+        this.turn = part.index() * shards.length / part.count();
+        Duration refresh = Duration.ofMillis(index.shape().refreshMillis());
+        for (int key = 0, found = 0; found < shards.length; key++) {
+            int number = Routing.shardOf(shards.length, "marker-" + key);
+            if (shards[number] != null) continue;
+            shards[number] = new Shard(
+                    number,
+                    "marker-" + part.index() + "-" + number,
+                    "marker-" + key,
+                    new MarkerBoard(refresh, this::arrived));
+            found++;
+        }
+    }
+
+    /** Raises the next shard's marker. Its external version keeps a late write from lowering it. */
+    Future<?> write(long dueNanos) {
+        Shard shard = shards[turn++ % shards.length];
+        long number = risingNumbers.getAsLong();
+        String path = "/%s/_doc/%s?routing=%s&version_type=external&version=%s"
+                .formatted(index.name(), shard.markerId, shard.routing, number);
+        return client.send(null, Request.of("PUT", path, "{\"marker\":" + number + "}"))
+                .andThen(outcome -> {
+                    Reply reply = outcome.result();
+                    if (reply.ok()) {
+                        shard.board.acknowledged(
+                                number, topology.copies(shard.number).serving(), System.nanoTime());
+                    } else if (reply.status() != 409) {
+                        meter.count(Count.MARKERS_FAILED, dueNanos, 1);
+                        meter.error("marker", reply.status(), reply::summary);
+                    }
+                });
+    }
+
+    void pollDue() {
+        for (Shard shard : shards) pollDue(shard);
+    }
+
+    boolean idle() {
+        return Stream.of(shards).allMatch(shard -> shard.board.idle());
+    }
+
+    void giveUp() {
+        for (Shard shard : shards) meter.countAlways(Count.MARKERS_NEVER_SEEN, shard.board.giveUp(System.nanoTime()));
+    }
+
+    /** For each shard in turn, its replicas' lags by node. */
+    List<Map<String, Duration>> lags() {
+        long now = System.nanoTime();
+        return Stream.of(shards)
+                .map(shard -> topology.copies(shard.number).serving().stream()
+                        .distinct()
+                        .collect(Collectors.toMap(node -> node, node -> shard.board.lagOf(node, now))))
+                .toList();
+    }
+
+    private void pollDue(Shard shard) {
+        if (shard.board.idle()) return;
+        long now = System.nanoTime();
+        for (String node : shard.board.due(topology.copies(shard.number).serving(), now)) {
+            meter.count(Count.MARKER_POLLS, now, 1);
+            String body = "{\"query\":{\"ids\":{\"values\":[\"" + shard.markerId + "\"]}}}";
+            client.send(
+                            topology.endpointOf(node),
+                            topology.searchOf(shard.number, node, body)
+                                    .within(POLL_TIMEOUT)
+                                    .atMostOnce())
+                    .onSuccess(reply -> polled(shard, node, reply));
+        }
+    }
+
+    private void polled(Shard shard, String node, Reply reply) {
+        long now = System.nanoTime();
+        try {
+            Answer answer = Answer.complete(reply);
+            shard.board.polled(
+                    node,
+                    answer.hits().hits().stream()
+                            .mapToLong(hit -> hit.source().marker())
+                            .max()
+                            .orElse(0),
+                    now);
+        } catch (IOException e) {
+            shard.board.pollFailed(node, now);
+            meter.error("marker poll", reply.status(), reply::summary);
+        } catch (WrongAnswer e) {
+            meter.wrong("shard " + shard.number + " on " + e.getMessage());
+        }
+        pollDue(shard);
+    }
+
+    private void arrived(MarkerBoard.Arrival arrival) {
+        meter.time(Timing.FRESHNESS, arrival.acknowledgedNanos(), arrival.freshnessNanos());
+        meter.count(Count.ABANDONED_COPIES, arrival.acknowledgedNanos(), arrival.abandonedCopies());
+    }
+}

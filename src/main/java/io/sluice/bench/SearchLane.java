@@ -1,0 +1,88 @@
+package io.sluice.bench;
+
+import io.sluice.bench.client.Client;
+import io.sluice.bench.client.Endpoint;
+import io.sluice.bench.client.Reply;
+import io.sluice.bench.client.Request;
+import io.sluice.bench.client.Topology;
+import io.sluice.bench.measure.Count;
+import io.sluice.bench.measure.Meter;
+import io.sluice.bench.measure.Timing;
+import io.sluice.bench.traffic.Marketplace;
+import io.sluice.bench.traffic.Search;
+import io.sluice.bench.verify.Answer;
+import io.sluice.bench.verify.AnswerCheck;
+import io.sluice.bench.verify.WrongAnswer;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * Sends searches and checks their answers. It runs on one event loop.
+ *
+ * @param toReplica whether a routed search goes straight to a node that holds a replica of its shard
+ */
+record SearchLane(
+        Client client, Topology topology, String index, Marketplace market, AnswerCheck check, boolean toReplica) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    Future<?> send(Search search, long dueNanos, Meter meter) {
+        meter.count(Count.SEARCHES_SENT, dueNanos, 1);
+        Endpoint replica = toReplica && search.scope() == Search.Scope.ROUTED
+                ? topology.anyReplicaOf(market.shardOfSeller(search.sellers().getFirst()))
+                : null;
+        String routing = search.scope() == Search.Scope.CATALOG ? "" : "?routing=" + search.routing();
+        String path = "/" + index + "/_search" + routing + (replica == null ? "" : "&preference=_local");
+        return client.send(replica, new Request("POST", path, search.body(), TIMEOUT, true))
+                .andThen(reply -> answered(search, reply.result(), dueNanos, meter));
+    }
+
+    private void answered(Search search, Reply reply, long dueNanos, Meter meter) {
+        long nanos = System.nanoTime() - dueNanos;
+        if (!reply.ok()) {
+            meter.count(failure(reply.status()), dueNanos, 1);
+            meter.error("search", reply.status(), reply::summary);
+            return;
+        }
+        try {
+            Answer answer = reply.read(Answer.class);
+            if (!answer.complete()) {
+                meter.count(Count.SEARCHES_PARTIAL, dueNanos, 1);
+                meter.error("partial search", reply.status(), reply::summary);
+                return;
+            }
+            meter.count(Count.SEARCHES_ANSWERED, dueNanos, 1);
+            meter.time(timing(search.scope()), dueNanos, nanos);
+            if (search.scope() == Search.Scope.ROUTED) meter.time(timing(search.kind()), dueNanos, nanos);
+            meter.count(Count.HITS_CHECKED, dueNanos, answer.hits().hits().size());
+            if (check.check(search, answer)) meter.count(Count.EXACT_ANSWERS, dueNanos, 1);
+        } catch (IOException | WrongAnswer e) {
+            meter.wrong(e.getMessage() + ", for " + search.body());
+        }
+    }
+
+    private static Count failure(int status) {
+        return switch (status) {
+            case 429 -> Count.SEARCHES_REFUSED;
+            case 503 -> Count.SEARCHES_UNAVAILABLE;
+            default -> Count.SEARCHES_FAILED;
+        };
+    }
+
+    private static Timing timing(Search.Scope scope) {
+        return switch (scope) {
+            case ROUTED -> Timing.ROUTED;
+            case FEW -> Timing.FEW;
+            case CATALOG -> Timing.CATALOG;
+        };
+    }
+
+    private static Timing timing(Search.Kind kind) {
+        return switch (kind) {
+            case TEXT -> Timing.TEXT;
+            case FILTER_SORT -> Timing.FILTER_SORT;
+            case FACET -> Timing.FACET;
+            case LOOKUP -> Timing.LOOKUP;
+        };
+    }
+}

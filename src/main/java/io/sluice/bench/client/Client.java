@@ -1,0 +1,114 @@
+package io.sluice.bench.client;
+
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pool of connections to a set of endpoints. Its futures never fail: a {@link Reply} carries every outcome. Each
+ * event loop should have a client of its own, and only other threads may use the blocking calls.
+ */
+public final class Client {
+    private static final int CONNECTIONS_PER_ENDPOINT = 256;
+    private static final int WAITING_PER_ENDPOINT = 8_192;
+    private static final int ATTEMPTS = 3;
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    private final HttpClient http;
+    private final List<Endpoint> endpoints;
+    private final Access access;
+
+    public Client(Vertx vertx, List<Endpoint> endpoints, Access access) {
+        HttpClientOptions options = new HttpClientOptions().setConnectTimeout(2_000);
+        Path authority = access.certificateAuthority();
+        if (authority != null) options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
+        PoolOptions pool =
+                new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_ENDPOINT).setMaxWaitQueueSize(WAITING_PER_ENDPOINT);
+        this.http = vertx.createHttpClient(options, pool);
+        this.endpoints = endpoints;
+        this.access = access;
+    }
+
+    public List<Endpoint> endpoints() {
+        return endpoints;
+    }
+
+    /** Sends to the preferred endpoint if it is up, or else to any, and moves on from one that is dead. */
+    public Future<Reply> send(@Nullable Endpoint preferred, Request request) {
+        return attempt(preferred != null && preferred.up ? preferred : any(), request, ATTEMPTS);
+    }
+
+    public Reply call(Request request) {
+        return send(null, request).await();
+    }
+
+    /** Calls until the answer is final, waiting out overload and failovers for some minutes. */
+    public Reply callPatiently(Request request) throws InterruptedException {
+        Instant deadline = Instant.now().plus(PATIENCE);
+        while (true) {
+            Reply reply = call(request);
+            if (!reply.mayPass() || Instant.now().isAfter(deadline)) return reply;
+            Thread.sleep(500);
+        }
+    }
+
+    public Future<Reply> sendOnce(Endpoint endpoint, Request request) {
+        RequestOptions options = new RequestOptions()
+                .setMethod(HttpMethod.valueOf(request.method()))
+                .setHost(endpoint.host)
+                .setPort(endpoint.port)
+                .setSsl(endpoint.tls)
+                .setURI(request.path())
+                .setTimeout(request.timeout().toMillis());
+        return http.request(options)
+                .compose(
+                        opened -> exchange(opened, request).otherwise(failure -> failed(endpoint, failure, true)),
+                        failure -> Future.succeededFuture(failed(endpoint, failure, false)));
+    }
+
+    private Future<Reply> attempt(Endpoint endpoint, Request request, int attemptsLeft) {
+        return sendOnce(endpoint, request).compose(reply -> {
+            boolean dead = reply.status() == Reply.NOT_SENT || reply.status() == Reply.BROKEN;
+            if (dead) endpoint.up = false;
+            boolean again = dead && attemptsLeft > 1 && (request.repeatable() || reply.status() == Reply.NOT_SENT);
+            return again ? attempt(any(), request, attemptsLeft - 1) : Future.succeededFuture(reply);
+        });
+    }
+
+    private Future<Reply> exchange(HttpClientRequest opened, Request request) {
+        if (access.authorization() != null) opened.putHeader(HttpHeaders.AUTHORIZATION, access.authorization());
+        var answer = request.body().isEmpty()
+                ? opened.send()
+                : opened.putHeader(HttpHeaders.CONTENT_TYPE, "application/json").send(Buffer.buffer(request.body()));
+        return answer.compose(
+                response -> response.body().map(body -> new Reply(response.statusCode(), body.getBytes())));
+    }
+
+    private static Reply failed(Endpoint endpoint, Throwable failure, boolean sent) {
+        int afterSending = failure instanceof TimeoutException ? Reply.TIMED_OUT : Reply.BROKEN;
+        return Reply.failure(sent ? afterSending : Reply.NOT_SENT, endpoint + ": " + failure.getMessage());
+    }
+
+    private Endpoint any() {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        Endpoint chosen = endpoints.get(random.nextInt(endpoints.size()));
+        if (chosen.up) return chosen;
+        List<Endpoint> up = endpoints.stream().filter(endpoint -> endpoint.up).toList();
+        return up.isEmpty() ? chosen : up.get(random.nextInt(up.size()));
+    }
+}

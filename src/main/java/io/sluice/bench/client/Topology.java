@@ -1,0 +1,113 @@
+package io.sluice.bench.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where an index's started copies are, as {@code _cat/shards} last said. Any thread may read it. */
+public final class Topology {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** One shard's copies, by node name. */
+    public record Copies(List<String> primaries, List<String> replicas) {
+        /** Those that searches are meant for. */
+        public List<String> serving() {
+            return replicas.isEmpty() ? primaries : replicas;
+        }
+
+        public List<String> all() {
+            return Stream.concat(primaries.stream(), replicas.stream()).toList();
+        }
+    }
+
+    private final Client client;
+    private final String index;
+    private final int shardCount;
+    private final ConcurrentMap<String, Endpoint> byName = new ConcurrentHashMap<>();
+    private volatile List<Copies> shards;
+
+    public Topology(Client client, String index, int shardCount) {
+        this.client = client;
+        this.index = index;
+        this.shardCount = shardCount;
+        this.shards = Collections.nCopies(shardCount, new Copies(List.of(), List.of()));
+    }
+
+    public Copies copies(int shard) {
+        return shards.get(shard);
+    }
+
+    /** Null for a node whose URL was not given. */
+    public @Nullable Endpoint endpointOf(String node) {
+        return byName.get(node);
+    }
+
+    public @Nullable Endpoint anyReplicaOf(int shard) {
+        List<String> nodes = copies(shard).serving();
+        int start = ThreadLocalRandom.current().nextInt(Math.max(1, nodes.size()));
+        for (int i = 0; i < nodes.size(); i++) {
+            Endpoint endpoint = endpointOf(nodes.get((start + i) % nodes.size()));
+            if (endpoint != null && endpoint.up) return endpoint;
+        }
+        return null;
+    }
+
+    /** A search of exactly one copy. */
+    public Request searchOf(int shard, String node, String body) {
+        String preference = URLEncoder.encode("_shards:" + shard + "|_only_nodes:" + node, StandardCharsets.UTF_8);
+        return Request.of("POST", "/" + index + "/_search?preference=" + preference, body);
+    }
+
+    /** Asks every endpoint its name, which also tells whether it is up, and reads the copies again. */
+    public Future<?> refresh() {
+        List<Future<?>> calls = new ArrayList<>();
+        for (Endpoint endpoint : client.endpoints()) {
+            calls.add(client.sendOnce(endpoint, Request.get("/").within(PROBE_TIMEOUT))
+                    .onSuccess(reply -> identify(endpoint, reply)));
+        }
+        Request list = Request.get("/_cat/shards/" + index + "?format=json&h=shard,prirep,state,node")
+                .within(PROBE_TIMEOUT);
+        calls.add(client.send(null, list).onSuccess(this::readCopies));
+        return Future.join(calls);
+    }
+
+    private void identify(Endpoint endpoint, Reply reply) {
+        try {
+            byName.put(reply.json().path("name").asText(), endpoint);
+            endpoint.up = true;
+        } catch (IOException down) {
+            endpoint.up = false;
+        }
+    }
+
+    private void readCopies(Reply reply) {
+        JsonNode rows;
+        try {
+            rows = reply.json();
+        } catch (IOException keepWhatIsKnown) {
+            return;
+        }
+        List<Copies> read = Stream.generate(() -> new Copies(new ArrayList<>(), new ArrayList<>()))
+                .limit(shardCount)
+                .toList();
+        for (JsonNode row : rows) {
+            if (!List.of("STARTED", "RELOCATING").contains(row.path("state").asText())) continue;
+            Copies copies = read.get(row.path("shard").asInt());
+            // A moving copy is listed as "source -> target".
+            String node = row.path("node").asText().replaceFirst(" -> .*", "");
+            (row.path("prirep").asText().equals("p") ? copies.primaries() : copies.replicas()).add(node);
+        }
+        shards = read;
+    }
+}

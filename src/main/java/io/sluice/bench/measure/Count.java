@@ -1,0 +1,36 @@
+package io.sluice.bench.measure;
+
+import java.util.Locale;
+
+/** What the generator counts. */
+public enum Count {
+    UPDATES_SENT,
+    UPDATES_ACKNOWLEDGED,
+    /** With 429. */
+    UPDATES_REFUSED,
+    UPDATES_FAILED,
+    SEARCHES_SENT,
+    SEARCHES_ANSWERED,
+    /** With 429. */
+    SEARCHES_REFUSED,
+    /** With 503. */
+    SEARCHES_UNAVAILABLE,
+    /** Answered without some shards. */
+    SEARCHES_PARTIAL,
+    SEARCHES_FAILED,
+    HITS_CHECKED,
+    EXACT_ANSWERS,
+    MARKER_POLLS,
+    MARKERS_FAILED,
+    MARKERS_NEVER_SEEN,
+    ABANDONED_COPIES,
+    WRONG_ANSWERS,
+    AUDITED_COPIES,
+    AUDITED_ITEMS,
+    UNREADABLE_COPIES,
+    FORCE_MERGE_MILLIS;
+
+    String key() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

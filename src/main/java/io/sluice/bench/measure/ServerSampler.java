@@ -1,0 +1,115 @@
+package io.sluice.bench.measure;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.bench.client.Client;
+import io.sluice.bench.client.Endpoint;
+import io.sluice.bench.client.Reply;
+import io.sluice.bench.client.Request;
+import io.sluice.launch.LocalCluster;
+import io.sluice.launch.Member;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the running totals of the servers, blob requests and CPU time, and says how much they grew. One thread uses it. */
+public final class ServerSampler {
+    static final String BLOB = "blob.";
+    static final String CPU_MILLIS = "cpu_millis.";
+
+    private static final Duration TIMEOUT = Duration.ofMillis(800);
+
+    /** @param source one process, or one client of one store */
+    private record Total(String key, String source) {}
+
+    private final Client stores;
+    private final @Nullable Client nodes;
+    private final @Nullable LocalCluster cluster;
+    private final Map<Total, Long> previous = new HashMap<>();
+    private final Set<String> storesRead = new HashSet<>();
+
+    /**
+     * Watches the given servers.
+     *
+     * @param nodes asked for their CPU time if there is no local cluster; null to leave it unmeasured
+     * @param cluster whose processes are on this machine
+     */
+    public ServerSampler(Client stores, @Nullable Client nodes, @Nullable LocalCluster cluster) {
+        this.stores = stores;
+        this.nodes = nodes;
+        this.cluster = cluster;
+    }
+
+    /** The growth since the last call. What a silent server did is counted when it next answers. */
+    public Map<String, Long> growth() {
+        Map<String, Long> growth = new TreeMap<>();
+        readCpu(growth);
+        for (Endpoint store : stores.endpoints()) {
+            answer(stores.sendOnce(store, Request.get("/_admin/stats").within(TIMEOUT))
+                            .await())
+                    .ifPresent(stats -> readStore(store.toString(), stats, growth));
+        }
+        return growth;
+    }
+
+    private void readCpu(Map<String, Long> growth) {
+        readProcess("generator", ProcessHandle.current(), growth);
+        if (cluster != null) {
+            for (Member member : cluster.members()) {
+                member.process()
+                        .ifPresent(
+                                process -> readProcess(member.role().name().toLowerCase(Locale.ROOT), process, growth));
+            }
+        } else if (nodes != null) {
+            answer(nodes.call(Request.get("/_nodes/stats/process").within(TIMEOUT)))
+                    .ifPresent(stats -> stats.path("nodes").forEachEntry((id, node) -> {
+                        JsonNode millis = node.at("/process/cpu/total_in_millis");
+                        if (millis.isNumber()) add(new Total(CPU_MILLIS + "node", id), millis.asLong(), false, growth);
+                    }));
+        }
+    }
+
+    private void readProcess(String role, ProcessHandle process, Map<String, Long> growth) {
+        process.info()
+                .totalCpuDuration()
+                .ifPresent(cpu ->
+                        add(new Total(CPU_MILLIS + role, "pid " + process.pid()), cpu.toMillis(), false, growth));
+    }
+
+    private void readStore(String store, JsonNode stats, Map<String, Long> growth) {
+        Map<String, Long> totals = new HashMap<>();
+        totals.put("requests", stats.path("requests").asLong());
+        totals.put("throttled", stats.path("throttled").asLong());
+        for (JsonNode client : stats.path("clients")) {
+            totals.merge("bytes_up", client.path("bytesIn").asLong(), Long::sum);
+            totals.merge("bytes_down", client.path("bytesOut").asLong(), Long::sum);
+        }
+        stats.path("kinds")
+                .forEachEntry((kind, figures) ->
+                        totals.put(kind, figures.path("requests").asLong()));
+        boolean readBefore = !storesRead.add(store);
+        totals.forEach((name, total) -> add(new Total(BLOB + name, store), total, readBefore, growth));
+    }
+
+    /** @param zeroBefore whether a total that is new was zero at the last call, rather than unknown */
+    private void add(Total total, long value, boolean zeroBefore, Map<String, Long> growth) {
+        Long before = previous.put(total, value);
+        if (before == null && !zeroBefore) return;
+        // A total falls only when its process has started again.
+        growth.merge(total.key(), before == null || value < before ? value : value - before, Long::sum);
+    }
+
+    private static Optional<JsonNode> answer(Reply reply) {
+        try {
+            return Optional.of(reply.json());
+        } catch (IOException silent) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.sluice.bench.measure;
+
+import java.util.Locale;
+
+/** What is timed. Latencies run from the instant at which the request was due, whenever it was sent. */
+public enum Timing {
+    FRESHNESS,
+    ACK,
+    /** The bulks of 500 from one seller. They are in {@link #ACK} too. */
+    ACK_FEED,
+    /** From a write to a shard being due until the next acknowledgment by that shard. */
+    WRITE_GAP,
+    ROUTED,
+    FEW,
+    CATALOG,
+    /** This and the next three are routed searches, by kind. */
+    TEXT,
+    FILTER_SORT,
+    FACET,
+    LOOKUP,
+    /** How long after it was due the generator got to a request. */
+    GENERATOR_DELAY;
+
+    String key() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,59 @@
+package io.sluice.bench.verify;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.bench.client.Reply;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a search's answer that are checked. */
+public record Answer(
+        @JsonProperty("timed_out") boolean timedOut,
+        @JsonProperty(value = "_shards", required = true) Shards shards,
+        @JsonProperty(required = true) Hits hits,
+        @Nullable JsonNode aggregations) {
+
+    public record Shards(int total, int successful, int failed) {}
+
+    public record Hits(
+            @JsonProperty(required = true) Total total,
+            @JsonProperty(required = true) List<Hit> hits) {}
+
+    public record Total(
+            long value, @JsonProperty(required = true) String relation) {
+        boolean exact() {
+            return relation.equals("eq");
+        }
+    }
+
+    public record Hit(
+            @JsonProperty(value = "_id", required = true) String id,
+            @JsonProperty("_score") double score,
+
+            @JsonProperty(value = "_source", required = true)
+            Source source) {}
+
+    public record Source(
+            @Nullable String seller,
+            @Nullable String title,
+            @Nullable String brand,
+            @Nullable String category,
+            double price,
+            int stock,
+            long edition,
+            @JsonProperty("price_rev") long priceRevision,
+            @JsonProperty("stock_rev") long stockRevision,
+            long marker) {}
+
+    /** Throws unless the reply is an answer from all shards. */
+    public static Answer complete(Reply reply) throws IOException {
+        Answer answer = reply.ok() ? reply.read(Answer.class) : null;
+        if (answer == null || !answer.complete()) throw new IOException(reply.summary());
+        return answer;
+    }
+
+    public boolean complete() {
+        return !timedOut && shards.failed() == 0 && shards.successful() == shards.total();
+    }
+}
