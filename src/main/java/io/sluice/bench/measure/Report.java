@@ -140,13 +140,14 @@ public final class Report {
     private ObjectNode rates(String prefix, double unit) {
         ObjectNode rates = Json.object();
         results.counts().forEach((key, count) -> {
-            if (key.startsWith(prefix)) rates.put(key.substring(prefix.length()), perSecond(count / unit));
+            if (key.startsWith(prefix))
+                rates.put(key.substring(prefix.length()), round(count / unit / results.seconds()));
         });
         return rates;
     }
 
-    private double perSecond(double amount) {
-        return round(amount / results.seconds());
+    private double perSecond(long amount) {
+        return round((double) amount / results.seconds());
     }
 
     private static double round(double value) {
