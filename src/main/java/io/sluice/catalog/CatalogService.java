@@ -9,6 +9,9 @@ import java.util.function.UnaryOperator;
 
 /** This node's view of the catalog. Any thread may call it, and no call blocks. */
 public interface CatalogService {
+    /** An older catalog could send a request through an alias that has long since moved. */
+    long MAX_AGE_MILLIS = 30_000;
+
     /** The newest catalog that this node has read. It never goes backward. */
     Catalog current();
 

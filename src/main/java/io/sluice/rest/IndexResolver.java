@@ -16,8 +16,6 @@ import java.util.function.Function;
  * is missing it reads the catalog again, since another node may just have created it.
  */
 public final class IndexResolver {
-    /** An older catalog could send a request through an alias that has long since moved. */
-    static final long MAX_CATALOG_AGE_MILLIS = 30_000;
 
     private static final long REFRESH_TIMEOUT_MILLIS = 5_000;
 
@@ -33,7 +31,7 @@ public final class IndexResolver {
 
     /** For a search that has asked for an older view, and so accepts a catalog as old as that. */
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression, Duration maxStaleness) {
-        return lookUp(expression::targets, Math.max(MAX_CATALOG_AGE_MILLIS, maxStaleness.toMillis()));
+        return lookUp(expression::targets, Math.max(CatalogService.MAX_AGE_MILLIS, maxStaleness.toMillis()));
     }
 
     /** The one index that a name or alias stands for, to get a document from. */
@@ -48,7 +46,7 @@ public final class IndexResolver {
 
     /** Asks the cached catalog, and the latest one if the answer is a 404. */
     public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question) {
-        return lookUp(question, MAX_CATALOG_AGE_MILLIS);
+        return lookUp(question, CatalogService.MAX_AGE_MILLIS);
     }
 
     private <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, long maxAgeMillis) {

@@ -1,22 +1,110 @@
 package io.sluice.search;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
 import io.sluice.mapping.Schemas;
+import io.sluice.search.answer.Answers;
+import io.sluice.search.fixed.FixedViews;
+import io.sluice.search.gather.CopyChooser;
+import io.sluice.search.gather.Gatherer;
+import io.sluice.search.gather.Peers;
+import io.sluice.search.gather.RemoteSearcher;
+import io.sluice.search.lucene.MemoryShares;
+import io.sluice.search.request.SearchBodies;
+import io.sluice.search.serve.Lanes;
+import io.sluice.search.serve.LocalSearcher;
 import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A node's whole search side. */
+/**
+ * Builds a node's search side and owns its threads. A search goes through the packages in this order: {@code request} parses it,
+ * {@code gather} sends it to nodes, {@code serve} takes their views, {@code lucene} and {@code aggregation} search those, and
+ * {@code answer} writes the result.
+ */
 public final class SearchService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SearchService.class);
+    private static final Duration SWEEP = Duration.ofMillis(250);
+
+    /** Past this queue delay, another node's copy may be quicker than this node's own. */
+    private static final long BACKLOG_NANOS = 10_000_000;
+
+    private final Lanes lanes = Lanes.forProcessors(Runtime.getRuntime().availableProcessors());
+
+    /** Two threads, so that closing a view's files never delays a hedge. */
+    private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().daemon().name("search-timer-", 1).factory());
+
+    private final SearchBodies bodies;
+    private final LocalSearcher local;
+    private final Answers answers;
+    private final FixedViews fixedViews;
+
     public SearchService(
             LocalCopies copies,
             ClusterView cluster,
             Transport transport,
             CatalogService catalog,
             Schemas schemas,
-            MeterRegistry meters) {}
+            MeterRegistry meters) {
+        MemoryShares memory = MemoryShares.ofThisProcess();
+        this.bodies = new SearchBodies(memory.bodies());
+        this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
+        Peers peers = new Peers(cluster, transport, local, meters);
+        CopyChooser chooser =
+                new CopyChooser(cluster, copies, peers, () -> lanes.cheap().delayNanos() > BACKLOG_NANOS);
+        this.answers = new Answers(new Gatherer(chooser, peers), catalog, schemas, lanes.costly());
+        this.fixedViews = new FixedViews(cluster, transport, answers, peers);
+        RemoteSearcher.offer(local, transport, bodies);
+        repeat(Peers.TICK, peers::tick);
+        repeat(SWEEP, fixedViews::closeExpired);
+        repeat(SWEEP, local::closeExpiredViews);
+        Gauge.builder("sluice.search.queued", lanes.cheap()::queued)
+                .tag("lane", "cheap")
+                .register(meters);
+        Gauge.builder("sluice.search.queued", lanes.costly()::queued)
+                .tag("lane", "costly")
+                .register(meters);
+        Gauge.builder("sluice.search.fixed.views", fixedViews::openHere).register(meters);
+    }
+
+    private void repeat(Duration period, Runnable chore) {
+        timers.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        chore.run();
+                    } catch (RuntimeException e) {
+                        LOG.error("a periodic search task failed, and will run again", e);
+                    }
+                },
+                period.toNanos(),
+                period.toNanos(),
+                TimeUnit.NANOSECONDS);
+    }
+
+    public SearchBodies bodies() {
+        return bodies;
+    }
+
+    public Answers answers() {
+        return answers;
+    }
+
+    public FixedViews fixedViews() {
+        return fixedViews;
+    }
 
     @Override
-    public void close() {}
+    public void close() {
+        timers.shutdown();
+        lanes.close();
+        local.closeAllViews();
+    }
 }

@@ -1,15 +1,69 @@
 package io.sluice.rest.search;
 
+import io.sluice.common.Cancellable;
 import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.search.SearchService;
+import io.sluice.search.answer.Answer;
+import io.sluice.search.request.SearchBody;
+import io.sluice.security.Role;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Every route that searches. */
 public final class SearchEndpoints {
-    public SearchEndpoints(SearchService service, IndexResolver resolver) {}
+    private final Searches searches;
+    private final FixedViewEndpoints fixedViews;
+
+    public SearchEndpoints(SearchService service, IndexResolver resolver) {
+        this.searches = new Searches(service, resolver);
+        this.fixedViews = new FixedViewEndpoints(searches);
+    }
 
     public List<Route> routes() {
-        return List.of();
+        List<Route> routes = new ArrayList<>(fixedViews.routes());
+        routes.add(Route.named("search", Role.READ)
+                .on("GET POST", "/_search", "/{index}/_search")
+                .params(SearchParameters.PER_SEARCH)
+                .params(SearchParameters.PER_REQUEST)
+                .params(BodyParameters.ALL)
+                .params("scroll")
+                .body()
+                .to(this::search));
+        routes.add(Route.named("count", Role.READ)
+                .on("GET POST", "/_count", "/{index}/_count")
+                .params(SearchParameters.PER_SEARCH)
+                .params(BodyParameters.QUERY_STRING)
+                .params("min_score")
+                .body()
+                .to(this::count));
+        routes.add(Route.named("msearch", Role.READ)
+                .on("GET POST", "/_msearch", "/{index}/_msearch")
+                .params(SearchParameters.PER_SEARCH)
+                .params(SearchParameters.PER_REQUEST)
+                .params("max_concurrent_searches")
+                .body()
+                .to(request -> new MultiSearch(searches, request).run()));
+        return routes;
+    }
+
+    private CompletableFuture<RestResponse> search(RestRequest request) {
+        SearchParameters parameters = new SearchParameters(request);
+        if (request.has("scroll")) return Cancellable.map(fixedViews.openScroll(parameters), SearchEndpoints::respond);
+        return Cancellable.map(
+                searches.answer(parameters, searches.body(parameters, false), false), SearchEndpoints::respond);
+    }
+
+    private CompletableFuture<RestResponse> count(RestRequest request) {
+        SearchBody body = searches.service().bodies().parse(BodyParameters.forCount(request));
+        return Cancellable.map(searches.answer(new SearchParameters(request), body, true), SearchEndpoints::respond);
+    }
+
+    private static RestResponse respond(Answer answer) {
+        Answer.Rendered rendered = answer.render();
+        return RestResponse.json(200, rendered.body()).withLastCheck(rendered.lastCheck());
     }
 }

@@ -1,0 +1,44 @@
+package io.sluice.common;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Steps between futures that also carry a cancellation back, which those of {@link CompletableFuture} do not. */
+public final class Cancellable {
+    private Cancellable() {}
+
+    /** Like {@code thenApply}. Cancelling the result cancels the source. */
+    public static <T, R> CompletableFuture<R> map(CompletableFuture<T> source, Function<T, R> step) {
+        CompletableFuture<R> result = source.thenApply(step);
+        cancelWhenDone(result, source);
+        return result;
+    }
+
+    /** Like {@code thenCompose}. Cancelling the result cancels whichever of the two futures is under way. */
+    public static <T, R> CompletableFuture<R> then(
+            CompletableFuture<T> source, Function<T, CompletableFuture<R>> step) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        cancelWhenDone(result, source);
+        forward(
+                source.thenCompose(value -> {
+                    CompletableFuture<R> next = step.apply(value);
+                    cancelWhenDone(result, next);
+                    return next;
+                }),
+                result);
+        return result;
+    }
+
+    /** Completes the target as the source completes. */
+    public static <T> void forward(CompletableFuture<T> source, CompletableFuture<T> target) {
+        source.whenComplete((value, failure) -> {
+            if (failure == null) target.complete(value);
+            else target.completeExceptionally(Failures.unwrap(failure));
+        });
+    }
+
+    /** Cancels the work once its owner is done, however that came about. */
+    public static void cancelWhenDone(CompletableFuture<?> owner, CompletableFuture<?> work) {
+        if (!work.isDone()) owner.whenComplete((_, _) -> work.cancel(false));
+    }
+}

@@ -1,0 +1,194 @@
+package io.sluice.rest.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Cancellable;
+import io.sluice.common.Json;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.search.answer.Answer;
+import io.sluice.search.answer.AnswerStyle;
+import io.sluice.search.fixed.FixedViews;
+import io.sluice.search.fixed.FixedViews.Kind;
+import io.sluice.search.request.SearchBody;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.syntax.Options;
+import io.sluice.security.Role;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The routes of scrolls and points in time. */
+final class FixedViewEndpoints {
+    private static final String ALL = "_all";
+    private static final int MAX_IDS = 1_000;
+    private static final SearchBody NOTHING =
+            new SearchBody(Json.toBytes(Json.object().put("size", 0).put("track_total_hits", false)));
+
+    private final Searches searches;
+    private final FixedViews views;
+
+    FixedViewEndpoints(Searches searches) {
+        this.searches = searches;
+        this.views = searches.service().fixedViews();
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.named("scroll", Role.READ)
+                        .on("GET POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
+                        .params("scroll", "scroll_id", "rest_total_hits_as_int")
+                        .body()
+                        .to(this::nextPage),
+                Route.named("clear_scroll", Role.READ)
+                        .on("DELETE", "/_search/scroll", "/_search/scroll/{scroll_id}")
+                        .params("scroll_id")
+                        .body()
+                        .to(this::clearScrolls),
+                Route.named("create_pit", Role.READ)
+                        .on("POST", "/{index}/_search/point_in_time")
+                        .params(IndexExpression.PARAMS)
+                        .params(
+                                "keep_alive",
+                                "routing",
+                                "preference",
+                                "allow_partial_pit_creation",
+                                "max_staleness",
+                                "token")
+                        .to(this::openPointInTime),
+                Route.named("delete_pit", Role.READ)
+                        .on("DELETE", "/_search/point_in_time")
+                        .body()
+                        .to(request -> closePointsInTime(ids(request, "pit_id"))),
+                Route.named("delete_all_pits", Role.READ)
+                        .on("DELETE", "/_search/point_in_time/_all")
+                        .to(_ -> closePointsInTime(List.of(ALL))),
+                Route.named("get_all_pits", Role.READ)
+                        .on("GET", "/_search/point_in_time/_all")
+                        .to(_ -> listPointsInTime()));
+    }
+
+    CompletableFuture<Answer> openScroll(SearchParameters parameters) {
+        SearchBody body = searches.body(parameters, true);
+        SearchRequest request = body.request();
+        if (request.from() > 0) throw Searches.invalid("using [from] is not allowed in a scroll context");
+        if (request.size() == 0) throw Searches.invalid("[size] cannot be [0] in a scroll context");
+        if (request.countLimit() != SearchRequest.COUNT_ALL)
+            throw Searches.invalid("disabling [track_total_hits] is not allowed in a scroll context");
+        if (request.pointInTime() != null)
+            throw Searches.invalid("using [point in time] is not allowed in a scroll context");
+        if (!request.searchAfter().isEmpty())
+            throw Searches.invalid("`search_after` cannot be used in a scroll context.");
+        if (request.collapse() != null) throw Searches.invalid("cannot use `collapse` in a scroll context");
+        if (parameters.request().flag("request_cache", false))
+            throw Searches.invalid("[request_cache] cannot be used in a scroll context");
+        return Cancellable.map(
+                open(Kind.SCROLL, parameters, body, "scroll"),
+                opened -> opened.first()
+                        .asScrollPage(opened.id(), opened.first().gathered().total()));
+    }
+
+    private CompletableFuture<FixedViews.Opened> open(
+            Kind kind, SearchParameters parameters, SearchBody body, String keepAliveName) {
+        long keepAliveMillis = SearchParameters.keepAliveMillis(
+                keepAliveName, parameters.request().required(keepAliveName));
+        AnswerStyle style = parameters.style(body.request(), false);
+        return Cancellable.then(
+                searches.resolve(parameters, body), search -> views.open(kind, search, style, keepAliveMillis));
+    }
+
+    private CompletableFuture<RestResponse> nextPage(RestRequest request) {
+        Options body = new Options("scroll", request.json());
+        String id = body.text("scroll_id");
+        String keepAlive = body.text("scroll");
+        body.finish();
+        if (id == null) id = request.param("scroll_id");
+        if (id == null) throw Searches.invalid("scrollId is missing");
+        long keepAliveMillis =
+                SearchParameters.keepAliveMillis("scroll", keepAlive != null ? keepAlive : request.param("scroll"));
+        return Cancellable.map(
+                views.nextPage(id, keepAliveMillis, request.flag("rest_total_hits_as_int", false)),
+                page -> RestResponse.json(200, page));
+    }
+
+    private CompletableFuture<RestResponse> clearScrolls(RestRequest request) {
+        return close(Kind.SCROLL, ids(request, "scroll_id")).thenApply(closed -> {
+            int freed = Collections.frequency(closed.values(), true);
+            return RestResponse.json(
+                    freed == 0 ? 404 : 200, Json.object().put("succeeded", true).put("num_freed", freed));
+        });
+    }
+
+    private CompletableFuture<RestResponse> openPointInTime(RestRequest request) {
+        return Cancellable.map(
+                open(Kind.POINT_IN_TIME, new SearchParameters(request), NOTHING, "keep_alive"), opened -> {
+                    Answer.Rendered search = opened.first().render();
+                    ObjectNode answer = Json.object().put("pit_id", opened.id());
+                    answer.setAll(
+                            ((ObjectNode) Json.parse(search.body())).retain("_shards", "staleness_millis", "token"));
+                    return RestResponse.ok(answer.put(
+                                    "creation_time",
+                                    opened.first().search().task().nowMillis()))
+                            .withLastCheck(search.lastCheck());
+                });
+    }
+
+    private CompletableFuture<RestResponse> closePointsInTime(List<String> ids) {
+        return close(Kind.POINT_IN_TIME, ids).thenApply(closed -> {
+            ObjectNode answer = Json.object();
+            ArrayNode pits = answer.putArray("pits");
+            // As in OpenSearch, deleting one that is already gone succeeds.
+            closed.keySet()
+                    .forEach(id -> pits.addObject().put("successful", true).put("pit_id", id));
+            return RestResponse.ok(answer);
+        });
+    }
+
+    private CompletableFuture<RestResponse> listPointsInTime() {
+        return views.list(Kind.POINT_IN_TIME).thenApply(open -> {
+            ObjectNode answer = Json.object();
+            ArrayNode pits = answer.putArray("pits");
+            open.forEach(view -> pits.addObject()
+                    .put("pit_id", view.id())
+                    .put("creation_time", view.createdMillis())
+                    .put("keep_alive", view.keepAliveMillis()));
+            return RestResponse.ok(answer);
+        });
+    }
+
+    private static List<String> ids(RestRequest request, String name) {
+        Options body = new Options(name, request.json());
+        List<String> inBody = Options.oneOrMany(body.take(name)).stream()
+                .map(JsonNode::asText)
+                .toList();
+        body.finish();
+        List<String> ids = inBody.isEmpty() ? request.list(name) : inBody;
+        if (ids.isEmpty() || ids.size() > MAX_IDS)
+            throw Searches.invalid("[" + name + "] needs from 1 to " + MAX_IDS + " ids");
+        return ids;
+    }
+
+    /** Completes with whether each was open. */
+    private CompletableFuture<Map<String, Boolean>> close(Kind kind, List<String> ids) {
+        CompletableFuture<List<String>> named = ids.equals(List.of(ALL))
+                ? views.list(kind)
+                        .thenApply(open ->
+                                open.stream().map(FixedViews.Description::id).toList())
+                : CompletableFuture.completedFuture(ids);
+        return named.thenCompose(all -> {
+            Map<String, CompletableFuture<Boolean>> calls = new LinkedHashMap<>();
+            all.forEach(id -> calls.computeIfAbsent(id, _ -> views.close(id, kind)));
+            return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ -> {
+                        Map<String, Boolean> closed = new LinkedHashMap<>();
+                        calls.forEach((id, call) -> closed.put(id, call.join()));
+                        return closed;
+                    });
+        });
+    }
+}

@@ -1,0 +1,133 @@
+package io.sluice.rest.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.common.Cancellable;
+import io.sluice.common.ShardId;
+import io.sluice.common.SluiceException;
+import io.sluice.common.Token;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.IndexTarget;
+import io.sluice.rest.RestRequest;
+import io.sluice.search.SearchService;
+import io.sluice.search.answer.Answer;
+import io.sluice.search.answer.AnswerStyle;
+import io.sluice.search.gather.Preference;
+import io.sluice.search.gather.Search;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
+import io.sluice.search.request.SearchBody;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.write.Routing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a request's index names, routing and preference into the shards to search. */
+record Searches(SearchService service, IndexResolver resolver) {
+    private static final int DEFAULT_MAX_WINDOW = 10_000;
+
+    /** A collector reserves room for its whole window at once, so no index setting may go past this. */
+    private static final int LARGEST_WINDOW = 1_000_000;
+
+    SearchBody body(SearchParameters parameters, boolean countAll) {
+        return service.bodies()
+                .parse(BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
+    }
+
+    CompletableFuture<Answer> answer(SearchParameters parameters, SearchBody body, boolean countOnly) {
+        AnswerStyle style = parameters.style(body.request(), countOnly);
+        SearchRequest.PointInTime pointInTime = body.request().pointInTime();
+        return Cancellable.then(
+                pointInTime == null ? resolve(parameters, body) : inPointInTime(parameters, body, pointInTime),
+                search -> service.answers().to(search, style));
+    }
+
+    CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body) {
+        RestRequest request = parameters.request();
+        Preference preference = Preference.parse(request.param("preference"));
+        Duration maxStaleness = parameters.maxStaleness();
+        Token token = Objects.requireNonNullElse(parameters.token(), Token.EMPTY);
+        return resolver.resolve(IndexExpression.of(request), maxStaleness).thenApply(targets -> {
+            for (IndexTarget target : targets)
+                requireWindow(
+                        body.request(),
+                        target.index().settings().path("max_result_window").asInt(DEFAULT_MAX_WINDOW));
+            List<ShardRef> shards = shards(targets, request.list("routing"), preference, token);
+            return search(parameters, body, shards, preference, maxStaleness.toMillis(), null);
+        });
+    }
+
+    private CompletableFuture<Search> inPointInTime(
+            SearchParameters parameters, SearchBody body, SearchRequest.PointInTime pointInTime) {
+        for (String name : List.of("index", "routing", "preference", "max_staleness")) {
+            if (parameters.request().has(name))
+                throw invalid("[" + (name.equals("index") ? "indices" : name) + "] cannot be used with point in time");
+        }
+        Token token = parameters.token();
+        if (token != null && !token.equals(Token.EMPTY))
+            throw invalid("a [token] cannot be presented to a point in time, only when it is opened");
+        requireWindow(body.request(), DEFAULT_MAX_WINDOW);
+        return service.fixedViews()
+                .shardsOf(pointInTime.id(), SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()))
+                .thenApply(pinned ->
+                        search(parameters, body, pinned.shards(), Preference.DEFAULT, Task.ANY_AGE, pinned.lease()));
+    }
+
+    private static Search search(
+            SearchParameters parameters,
+            SearchBody body,
+            List<ShardRef> shards,
+            Preference preference,
+            long maxAgeMillis,
+            Task.@Nullable Lease lease) {
+        Task task = new Task(
+                body, System.currentTimeMillis(), maxAgeMillis, shards.size() > Search.MAX_NARROW_SHARDS, lease, null);
+        return new Search(task, shards, preference, parameters.allowPartial(), parameters.timeout(body.request()));
+    }
+
+    static SluiceException invalid(String reason) {
+        return new SluiceException(400, "action_request_validation_exception", "Validation Failed: 1: " + reason + ";");
+    }
+
+    private static void requireWindow(SearchRequest request, int setting) {
+        long window = (long) request.from() + request.size();
+        int limit = Math.min(setting, LARGEST_WINDOW);
+        if (window <= limit) return;
+        throw SluiceException.illegalArgument(
+                "Result window is too large, from + size must be less than or equal to: [" + limit + "] but was ["
+                        + window
+                        + "]. See the scroll api for a more efficient way to request large data sets. This limit can be set by changing the [index.max_result_window] index level setting.");
+    }
+
+    /** Ranked as OpenSearch breaks ties: by shard number, then by index name. */
+    private static List<ShardRef> shards(
+            List<IndexTarget> targets, List<String> routing, Preference preference, Token token) {
+        record Chosen(IndexRef index, ShardId id) {}
+        List<Chosen> chosen = new ArrayList<>();
+        for (IndexTarget target : targets) {
+            IndexMetadata index = target.index();
+            JsonNode filter = target.filter();
+            IndexRef ref = new IndexRef(
+                    index.name(), index.uuid(), index.mappingVersion(), filter == null ? null : filter.toString());
+            List<String> keys = target.searchRouting(routing);
+            java.util.BitSet numbers = new java.util.BitSet();
+            if (keys.isEmpty()) numbers.set(0, index.shards());
+            for (String key : keys) numbers.set(Routing.shardOf(index, key));
+            for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
+                if (preference.wants(number)) chosen.add(new Chosen(ref, index.shard(number)));
+            }
+        }
+        chosen.sort(Comparator.comparingInt(shard -> shard.id().number()));
+        List<ShardRef> shards = new ArrayList<>(chosen.size());
+        for (Chosen shard : chosen)
+            shards.add(new ShardRef(shard.index(), shard.id().number(), shards.size(), token.seqNo(shard.id()), null));
+        return shards;
+    }
+}

@@ -1,0 +1,70 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.SluiceException;
+import io.sluice.mapping.MappedField;
+import io.sluice.mapping.MappedField.DocValues;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.ValueFormat;
+import io.sluice.search.syntax.Options;
+import io.sluice.search.syntax.Scalars;
+import io.sluice.search.syntax.StandIns;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Where an aggregation's values come from: a field, and what stands in for it in documents and indices that lack it. */
+final class FieldSource {
+    private final String aggregationType;
+    private final String name;
+    private final @Nullable JsonNode missing;
+    private final @Nullable String pattern;
+    private final @Nullable String timeZone;
+    private final MappedField standIn;
+
+    /** The default type is that of an unmapped field when the request gives no {@code value_type}. */
+    FieldSource(String aggregationType, Options options, String defaultType) {
+        if (options.take("script") != null)
+            throw SluiceException.parsing("[" + aggregationType + "] does not support [script]");
+        String field = options.text("field");
+        if (field == null)
+            throw SluiceException.illegalArgument("Required one of fields [field, script], but none were specified. ");
+        this.aggregationType = aggregationType;
+        this.name = field;
+        this.missing = options.scalar("missing");
+        this.pattern = options.text("format");
+        this.timeZone = options.text("time_zone");
+        this.standIn = StandIns.of(Objects.requireNonNullElse(options.text("value_type"), defaultType));
+    }
+
+    Column column(Scope scope) {
+        MappedField mapped = scope.schema().field(name);
+        MappedField field = mapped == null ? standIn : mapped;
+        if (field.requireDocValues() == DocValues.KEYWORD) {
+            return new KeywordColumn(mapped, missing == null ? null : missing.asText(), scope.terms());
+        }
+        return new NumberColumn(field, mapped != null, field.format(pattern, timeZone), missing, scope.nowMillis());
+    }
+
+    NumberColumn numbers(Scope scope) {
+        if (column(scope) instanceof NumberColumn numbers) return numbers;
+        throw SluiceException.illegalArgument(
+                "Field [" + name + "] of type [keyword] is not supported for aggregation [" + aggregationType + "]");
+    }
+
+    /** The field as an answer shows it. Whole numbers give way to fractions where the indices differ. */
+    MappedField shown(Output output) {
+        MappedField shown = null;
+        for (Schema schema : output.schemas) {
+            MappedField field = schema.field(name);
+            if (field == null) continue;
+            if (shown != null && (shown.docValues() == DocValues.KEYWORD) != (field.docValues() == DocValues.KEYWORD))
+                throw Scalars.mixedTypes();
+            if (shown == null || field.docValues() == DocValues.DOUBLE) shown = field;
+        }
+        return shown == null ? standIn : shown;
+    }
+
+    ValueFormat format(Output output) {
+        return shown(output).format(pattern, timeZone);
+    }
+}

@@ -1,0 +1,80 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.mapping.MappedField;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keywords.
+ *
+ * @param field null if the index does not map it
+ */
+record KeywordColumn(@Nullable MappedField field, @Nullable String missing, SegmentTerms dictionaries)
+        implements Column {
+    @Override
+    public Object keyOf(JsonNode value) {
+        return value.asText();
+    }
+
+    @Override
+    public Ordinals open(LeafReaderContext segment) throws IOException {
+        if (field == null) return new Ordinals(DocValues.emptySortedSet(), new String[0], missing);
+        SortedSetDocValues values = DocValues.getSortedSet(segment.reader(), field.name());
+        return new Ordinals(values, dictionaries.of(segment.reader(), field.name(), values), missing);
+    }
+
+    @Override
+    public void forEachKey(LeafReaderContext segment, Consumer<Object> action) throws IOException {
+        Ordinals ordinals = open(segment);
+        for (int ordinal = 0; ordinal < ordinals.size(); ordinal++) action.accept(ordinals.term(ordinal));
+    }
+
+    /** One segment's terms by their numbers in it. The {@code missing} term comes after the real ones. */
+    static final class Ordinals implements Cursor {
+        private final SortedSetDocValues values;
+        private final String[] dictionary;
+        private final @Nullable String missing;
+        private final int realTerms;
+        private boolean present;
+
+        private Ordinals(SortedSetDocValues values, String[] dictionary, @Nullable String missing) {
+            this.values = values;
+            this.dictionary = dictionary;
+            this.missing = missing;
+            this.realTerms = Math.toIntExact(values.getValueCount());
+        }
+
+        int size() {
+            return missing == null ? realTerms : realTerms + 1;
+        }
+
+        @Override
+        public int advance(int doc) throws IOException {
+            present = values.advanceExact(doc);
+            if (present) return values.docValueCount();
+            return missing == null ? 0 : 1;
+        }
+
+        int next() throws IOException {
+            return present ? (int) values.nextOrd() : realTerms;
+        }
+
+        String term(int ordinal) throws IOException {
+            if (ordinal < dictionary.length) return dictionary[ordinal];
+            return ordinal == realTerms
+                    ? Objects.requireNonNull(missing)
+                    : values.lookupOrd(ordinal).utf8ToString();
+        }
+
+        @Override
+        public Object nextKey() throws IOException {
+            return term(next());
+        }
+    }
+}

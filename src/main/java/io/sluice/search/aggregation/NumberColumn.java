@@ -1,0 +1,86 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.mapping.MappedField;
+import io.sluice.mapping.ValueFormat;
+import io.sluice.search.syntax.Scalars;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers, dates or booleans. */
+final class NumberColumn implements Column {
+    private final MappedField field;
+    private final boolean mapped;
+    private final boolean whole;
+    private final ValueFormat format;
+    private final LongSupplier nowMillis;
+    private final @Nullable Number missing;
+
+    NumberColumn(
+            MappedField field, boolean mapped, ValueFormat format, @Nullable JsonNode missing, LongSupplier nowMillis) {
+        this.field = field;
+        this.mapped = mapped;
+        this.whole = field.docValues() == MappedField.DocValues.LONG;
+        this.format = format;
+        this.nowMillis = nowMillis;
+        this.missing = missing == null ? null : (Number) keyOf(missing);
+    }
+
+    double parse(JsonNode value) {
+        return format.parse(value, nowMillis);
+    }
+
+    @Override
+    public Object keyOf(JsonNode value) {
+        double number = parse(value);
+        // A double cannot hold every long.
+        return whole && Math.abs(number) >= 0x1p53 ? format.docValue(value, nowMillis) : Scalars.key(number);
+    }
+
+    @Override
+    public Numbers open(LeafReaderContext segment) throws IOException {
+        return new Numbers(
+                mapped ? DocValues.getSortedNumeric(segment.reader(), field.name()) : DocValues.emptySortedNumeric());
+    }
+
+    @Override
+    public void forEachKey(LeafReaderContext segment, Consumer<Object> action) throws IOException {
+        Numbers numbers = open(segment);
+        for (int doc = 0; doc < segment.reader().maxDoc(); doc++) {
+            for (int left = numbers.advance(doc); left > 0; left--) action.accept(numbers.nextKey());
+        }
+    }
+
+    /** One segment's values. */
+    final class Numbers implements Cursor {
+        private final SortedNumericDocValues values;
+        private @Nullable Number substitute;
+
+        private Numbers(SortedNumericDocValues values) {
+            this.values = values;
+        }
+
+        @Override
+        public int advance(int doc) throws IOException {
+            boolean present = values.advanceExact(doc);
+            substitute = present ? null : missing;
+            if (present) return values.docValueCount();
+            return missing == null ? 0 : 1;
+        }
+
+        double next() throws IOException {
+            return substitute != null ? substitute.doubleValue() : field.decode(values.nextValue());
+        }
+
+        @Override
+        public Object nextKey() throws IOException {
+            if (substitute != null) return substitute;
+            return whole ? values.nextValue() : Scalars.key(next());
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.ValueFormat;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Where one answer's aggregations are rendered. It counts their buckets. */
+public final class Output {
+    final JsonGenerator json;
+    final List<Schema> schemas;
+    final boolean typedKeys;
+    final LongSupplier nowMillis;
+    private int buckets;
+
+    /** The schemas are those of every index searched. */
+    public Output(JsonGenerator json, List<Schema> schemas, boolean typedKeys, long nowMillis) {
+        this.json = json;
+        this.schemas = schemas;
+        this.typedKeys = typedKeys;
+        this.nowMillis = () -> nowMillis;
+    }
+
+    void countBucket() {
+        if (++buckets > Workspace.MAX_BUCKETS) {
+            throw Workspace.tooManyBuckets(
+                    "Must be less than or equal to: [" + Workspace.MAX_BUCKETS + "] but was [" + buckets + "].");
+        }
+    }
+
+    /** Writes {@code name_as_string}, if the format has a text for the value. */
+    void asString(String name, ValueFormat format, double value) throws IOException {
+        String text = format.text(value);
+        if (text != null) json.writeStringField(name + "_as_string", text);
+    }
+
+    void startBuckets(boolean keyed) throws IOException {
+        if (keyed) json.writeObjectFieldStart("buckets");
+        else json.writeArrayFieldStart("buckets");
+    }
+
+    /** Opens a bucket's object, under its key if the buckets are keyed. */
+    void startBucket(@Nullable String key) throws IOException {
+        countBucket();
+        if (key != null) json.writeFieldName(key);
+        json.writeStartObject();
+    }
+
+    void endBuckets(boolean keyed) throws IOException {
+        if (keyed) json.writeEndObject();
+        else json.writeEndArray();
+    }
+}

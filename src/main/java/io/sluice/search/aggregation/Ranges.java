@@ -1,0 +1,124 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.SluiceException;
+import io.sluice.mapping.ValueFormat;
+import io.sluice.search.syntax.Options;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A bucket for each of several ranges, which include their {@code from} and not their {@code to}. */
+final class Ranges implements Aggregation {
+    private record Range(
+            @Nullable String key,
+            @Nullable JsonNode from,
+            @Nullable JsonNode to) {
+        static Range parse(JsonNode definition) {
+            Options options = new Options("ranges", definition);
+            Range range = new Range(options.text("key"), options.scalar("from"), options.scalar("to"));
+            options.finish();
+            return range;
+        }
+    }
+
+    /** A range's ends as numbers, and its position in the request. */
+    private record Span(int position, double from, double to) {}
+
+    private final String type;
+    private final FieldSource source;
+    private final Aggregations children;
+    private final List<Range> ranges;
+    private final boolean keyed;
+
+    Ranges(String type, Options options, Aggregations children) {
+        this.type = type;
+        this.source = new FieldSource(type, options, type.equals("range") ? "double" : "date");
+        this.children = children;
+        this.ranges = Options.oneOrMany(options.take("ranges")).stream()
+                .map(Range::parse)
+                .toList();
+        this.keyed = options.flag("keyed", false);
+        if (ranges.isEmpty())
+            throw SluiceException.illegalArgument("No [ranges] specified for the [" + type + "] aggregation");
+    }
+
+    @Override
+    public String type(Output output) {
+        return type;
+    }
+
+    private Span[] spans(ToDoubleFunction<JsonNode> parser) {
+        Span[] spans = new Span[ranges.size()];
+        for (int i = 0; i < spans.length; i++) {
+            Range range = ranges.get(i);
+            spans[i] = new Span(
+                    i,
+                    range.from() == null ? Double.NEGATIVE_INFINITY : parser.applyAsDouble(range.from()),
+                    range.to() == null ? Double.POSITIVE_INFINITY : parser.applyAsDouble(range.to()));
+        }
+        Arrays.sort(spans, Comparator.comparingDouble(Span::from).thenComparingDouble(Span::to));
+        return spans;
+    }
+
+    @Override
+    public Binding bind(Scope scope) throws IOException {
+        NumberColumn column = source.numbers(scope);
+        Span[] spans = spans(column::parse);
+        Aggregations.Bound bound = children.bind(scope);
+        return segment -> {
+            NumberColumn.Numbers values = column.open(segment);
+            Aggregations.Filler filler = bound.open(segment);
+            return (doc, tally) -> {
+                // Values and spans both rise, so a span that one value has reached is settled for the later ones.
+                int next = 0;
+                for (int left = values.advance(doc); left > 0; left--) {
+                    double value = values.next();
+                    for (; next < spans.length && spans[next].from() <= value; next++) {
+                        if (value < spans[next].to())
+                            filler.collect(doc, ((FixedBuckets) tally).bucket(spans[next].position()));
+                    }
+                }
+            };
+        };
+    }
+
+    @Override
+    public Tally newTally(Workspace workspace) {
+        return new FixedBuckets(ranges.size(), children, workspace) {
+            @Override
+            public void render(Output output) throws IOException {
+                ValueFormat format = source.format(output);
+                output.startBuckets(keyed);
+                for (Span span : spans(bound -> format.parse(bound, output.nowMillis))) {
+                    String key = Objects.requireNonNullElseGet(
+                            ranges.get(span.position()).key(),
+                            () -> label(span.from(), format) + "-" + label(span.to(), format));
+                    output.startBucket(keyed ? key : null);
+                    if (!keyed) output.json.writeStringField("key", key);
+                    renderEnd("from", span.from(), format, output);
+                    renderEnd("to", span.to(), format, output);
+                    bucket(span.position()).render(output);
+                    output.json.writeEndObject();
+                }
+                output.endBuckets(keyed);
+            }
+        };
+    }
+
+    private static String label(double end, ValueFormat format) {
+        return Double.isInfinite(end)
+                ? "*"
+                : Objects.requireNonNullElseGet(format.text(end), () -> Double.toString(end));
+    }
+
+    private static void renderEnd(String name, double end, ValueFormat format, Output output) throws IOException {
+        if (Double.isInfinite(end)) return;
+        output.json.writeNumberField(name, end);
+        output.asString(name, format, end);
+    }
+}

@@ -1,0 +1,21 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.mapping.Schema;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+
+/**
+ * One shard as aggregations see it.
+ *
+ * @param queries compiles a filter for this shard's index
+ */
+public record Scope(
+        Schema schema,
+        IndexSearcher searcher,
+        Function<JsonNode, Query> queries,
+        LongSupplier nowMillis,
+        SegmentTerms terms,
+        Workspace workspace) {}

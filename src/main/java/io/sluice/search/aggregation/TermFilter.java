@@ -1,0 +1,77 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.SluiceException;
+import io.sluice.search.syntax.Options;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.lucene.internal.hppc.BitMixer;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+
+/** The {@code include} or {@code exclude} of a terms aggregation: a list, a regular expression or a partition. */
+@FunctionalInterface
+interface TermFilter {
+    int MAX_PATTERN_LENGTH = 1_000;
+
+    /** OpenSearch's, so that both put a term in the same partition. */
+    int PARTITION_SEED = 31;
+
+    Predicate<Object> on(Column column);
+
+    static TermFilter parse(Options options) {
+        JsonNode include = options.take("include");
+        JsonNode exclude = options.take("exclude");
+        TermFilter included = include == null ? _ -> _ -> true : parse("include", include);
+        if (exclude == null) return included;
+        TermFilter excluded = parse("exclude", exclude);
+        return column -> included.on(column).and(excluded.on(column).negate());
+    }
+
+    private static TermFilter parse(String name, JsonNode filter) {
+        if (filter.isArray())
+            return column -> filter.valueStream().map(column::keyOf).collect(Collectors.toSet())::contains;
+        return filter.isObject() ? partition(new Options(name, filter)) : pattern(name, filter.asText());
+    }
+
+    private static TermFilter partition(Options options) {
+        int partitions = options.atLeast(1, "num_partitions", 0);
+        int partition = options.atLeast(0, "partition", -1);
+        options.finish();
+        if (partition >= partitions)
+            throw SluiceException.illegalArgument("[partition] must be less than [num_partitions]");
+        return _ -> key -> Math.floorMod(hash(key), partitions) == partition;
+    }
+
+    private static long hash(Object key) {
+        return switch (key) {
+            case Long whole -> BitMixer.mix64(whole);
+            case Double fraction -> BitMixer.mix64(NumericUtils.doubleToSortableLong(fraction));
+            default -> StringHelper.murmurhash3_x86_32(new BytesRef((String) key), PARTITION_SEED);
+        };
+    }
+
+    private static TermFilter pattern(String name, String pattern) {
+        if (pattern.length() > MAX_PATTERN_LENGTH)
+            throw SluiceException.illegalArgument(
+                    "the [" + name + "] pattern is longer than " + MAX_PATTERN_LENGTH + " characters");
+        CharacterRunAutomaton automaton;
+        try {
+            automaton = new CharacterRunAutomaton(Operations.determinize(
+                    new RegExp(pattern).toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+        } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
+            throw SluiceException.illegalArgument("the [" + name + "] pattern is not usable: " + e.getMessage());
+        }
+        return column -> {
+            if (column instanceof KeywordColumn) return key -> automaton.run((String) key);
+            throw SluiceException.illegalArgument(
+                    "[" + name
+                            + "] cannot support regular expression style include/exclude settings as they can only be applied to string fields. Use an array of values");
+        };
+    }
+}

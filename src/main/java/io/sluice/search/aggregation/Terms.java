@@ -1,0 +1,231 @@
+package io.sluice.search.aggregation;
+
+import io.sluice.common.Decoder;
+import io.sluice.common.Encoder;
+import io.sluice.mapping.MappedField.DocValues;
+import io.sluice.mapping.ValueFormat;
+import io.sluice.search.syntax.Options;
+import io.sluice.search.syntax.Scalars;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/** A bucket for each value of a field. */
+final class Terms implements Aggregation {
+    private static final long UNKNOWN_ERROR = -1;
+
+    private final FieldSource source;
+    private final Aggregations children;
+    private final int size;
+    private final int nodeSize;
+    private final int minCount;
+    private final int nodeMinCount;
+    private final boolean showError;
+    private final BucketOrder order;
+    private final TermFilter filter;
+
+    Terms(Options options, Aggregations children) {
+        this.source = new FieldSource("terms", options, "keyword");
+        this.children = children;
+        this.size = options.atLeast(1, "size", 10);
+        this.nodeSize = Math.max(size, options.atLeast(1, "shard_size", (int) (size * 1.5 + 10)));
+        this.minCount = options.atLeast(0, "min_doc_count", 1);
+        this.nodeMinCount = Math.min(minCount, options.atLeast(0, "shard_min_doc_count", 0));
+        this.showError = options.flag("show_term_doc_count_error", false);
+        this.order = BucketOrder.parse(options.take("order"), children, BucketOrder.BY_COUNT);
+        this.filter = TermFilter.parse(options);
+        // These two choose among OpenSearch's algorithms, and change no answer.
+        options.choice("execution_hint", "map", "global_ordinals");
+        options.choice("collect_mode", "depth_first", "breadth_first");
+    }
+
+    @Override
+    public String type(Output output) {
+        return switch (source.shown(output).docValues()) {
+            case LONG -> "lterms";
+            case DOUBLE -> "dterms";
+            case KEYWORD, NONE -> "sterms";
+        };
+    }
+
+    @Override
+    public Tally newTally(Workspace workspace) {
+        return new Counts(workspace);
+    }
+
+    @Override
+    public Binding bind(Scope scope) throws IOException {
+        Column column = source.column(scope);
+        Predicate<Object> wanted = filter.on(column);
+        Aggregations.Bound bound = children.bind(scope);
+        if (minCount == 0) noteEveryKey(scope, column, wanted);
+        return segment -> column instanceof KeywordColumn keywords
+                ? new ByOrdinal(keywords.open(segment), wanted, bound.open(segment))
+                : byKey(column.open(segment), wanted, bound.open(segment));
+    }
+
+    private void noteEveryKey(Scope scope, Column column, Predicate<Object> wanted) throws IOException {
+        Set<Object> keys = scope.workspace().knownKeys(this);
+        for (LeafReaderContext segment : scope.searcher().getLeafContexts()) {
+            column.forEachKey(segment, key -> {
+                if (wanted.test(key) && keys.add(key)) scope.workspace().charge(Workspace.BYTES_PER_BUCKET);
+            });
+        }
+    }
+
+    private static Reader byKey(Column.Cursor values, Predicate<Object> wanted, Aggregations.Filler filler) {
+        return (doc, tally) -> {
+            Object previous = null;
+            for (int left = values.advance(doc); left > 0; left--) {
+                Object key = values.nextKey();
+                Bucket bucket = key.equals(previous) ? null : ((Counts) tally).bucketIf(wanted, key);
+                if (bucket != null) filler.collect(doc, bucket);
+                previous = key;
+            }
+        };
+    }
+
+    /** Finds a keyword's bucket by its ordinal in the segment, once enough matches have come to pay for the table. */
+    private static final class ByOrdinal implements Reader {
+        private static final int ORDINALS_PER_MATCH = 32;
+
+        private final KeywordColumn.Ordinals ordinals;
+        private final Predicate<Object> wanted;
+        private final Aggregations.Filler filler;
+        private @Nullable Bucket[] table = {};
+        private @Nullable Tally tableOwner;
+        private int matches;
+
+        ByOrdinal(KeywordColumn.Ordinals ordinals, Predicate<Object> wanted, Aggregations.Filler filler) {
+            this.ordinals = ordinals;
+            this.wanted = wanted;
+            this.filler = filler;
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public void collect(int doc, Tally tally) throws IOException {
+            if (tableOwner == null && ++matches > ordinals.size() / ORDINALS_PER_MATCH) {
+                tableOwner = tally;
+                table = new Bucket[ordinals.size()];
+            }
+            for (int left = ordinals.advance(doc); left > 0; left--) {
+                int ordinal = ordinals.next();
+                Bucket bucket = tally == tableOwner ? table[ordinal] : null;
+                if (bucket == null) {
+                    bucket = ((Counts) tally).bucketIf(wanted, ordinals.term(ordinal));
+                    if (bucket == null) continue;
+                    if (tally == tableOwner) table[ordinal] = bucket;
+                }
+                filler.collect(doc, bucket);
+            }
+        }
+    }
+
+    private final class Counts implements Tally {
+        private final Workspace workspace;
+        private final Map<Object, Bucket> buckets = new HashMap<>();
+
+        /** For each key, the share of {@link #error} that comes from nodes that did report it. */
+        private final Map<Object, Long> errorRuledOut = new HashMap<>();
+
+        private long unreported;
+
+        /** The most documents that a key can have on the nodes that left it out. */
+        private long error;
+
+        Counts(Workspace workspace) {
+            this.workspace = workspace;
+        }
+
+        @Nullable
+        Bucket bucketIf(Predicate<Object> wanted, Object key) {
+            Bucket bucket = buckets.get(key);
+            return bucket != null || !wanted.test(key) ? bucket : bucket(key);
+        }
+
+        private Bucket bucket(Object key) {
+            return buckets.computeIfAbsent(key, _ -> {
+                if (key instanceof String text) workspace.charge(text.length());
+                return children.newBucket(workspace);
+            });
+        }
+
+        private long documentsOutside(List<Map.Entry<Object, Bucket>> top, long leastCount) {
+            long outside = 0;
+            for (Bucket bucket : buckets.values()) outside += bucket.count >= leastCount ? bucket.count : 0;
+            for (Map.Entry<Object, Bucket> entry : top) outside -= entry.getValue().count;
+            return outside;
+        }
+
+        @Override
+        public void writeTo(Encoder out, boolean whole) {
+            if (minCount == 0) workspace.knownKeys(Terms.this).forEach(this::bucket);
+            int leastCount = whole ? minCount : nodeMinCount;
+            List<Map.Entry<Object, Bucket>> top = order.top(buckets, whole ? size : nodeSize, leastCount);
+            out.number(documentsOutside(top, leastCount));
+            out.number(
+                    whole || buckets.size() <= nodeSize || top.isEmpty()
+                            ? 0
+                            : errorAfter(top.getLast().getValue()));
+            out.list(top, (entry, _) -> {
+                Scalars.write(entry.getKey(), out);
+                entry.getValue().writeTo(out, whole);
+            });
+        }
+
+        private long errorAfter(Bucket last) {
+            return switch (order.leader()) {
+                case MOST_DOCUMENTS -> last.count;
+                case KEY -> 0;
+                case OTHER -> UNKNOWN_ERROR;
+            };
+        }
+
+        @Override
+        public void add(Decoder in) {
+            unreported += in.number();
+            long nodeError = in.number();
+            error = error == UNKNOWN_ERROR || nodeError == UNKNOWN_ERROR ? UNKNOWN_ERROR : error + nodeError;
+            for (int left = in.count(); left > 0; left--) {
+                Object key = Objects.requireNonNull(Scalars.read(in));
+                bucket(key).add(in);
+                if (showError) errorRuledOut.merge(key, nodeError, Long::sum);
+            }
+        }
+
+        @Override
+        public void render(Output output) throws IOException {
+            List<Map.Entry<Object, Bucket>> top = order.top(buckets, size, minCount);
+            output.json.writeNumberField("doc_count_error_upper_bound", error);
+            output.json.writeNumberField("sum_other_doc_count", unreported + documentsOutside(top, minCount));
+            DocValues kind = source.shown(output).docValues();
+            ValueFormat format = kind == DocValues.KEYWORD || top.isEmpty() ? null : source.format(output);
+            output.startBuckets(false);
+            for (Map.Entry<Object, Bucket> entry : top) {
+                Object key = entry.getKey();
+                output.startBucket(null);
+                output.json.writeFieldName("key");
+                Scalars.render(
+                        kind == DocValues.DOUBLE && key instanceof Number number ? number.doubleValue() : key,
+                        output.json);
+                if (format != null && key instanceof Number number)
+                    output.asString("key", format, number.doubleValue());
+                if (showError) {
+                    output.json.writeNumberField(
+                            "doc_count_error_upper_bound",
+                            error == UNKNOWN_ERROR ? error : error - errorRuledOut.getOrDefault(key, 0L));
+                }
+                entry.getValue().render(output);
+                output.json.writeEndObject();
+            }
+            output.endBuckets(false);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.sluice.search.lucene;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.Json;
+import io.sluice.mapping.MappedField;
+import io.sluice.search.message.Hit;
+import io.sluice.search.message.Matches;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.request.SortKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.CollectionTerminatedException;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.TopDocs;
+import org.apache.lucene.search.TopDocsCollector;
+import org.apache.lucene.search.TopFieldCollector;
+import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.search.TotalHitCountCollector;
+import org.apache.lucene.search.grouping.FirstPassGroupingCollector;
+import org.apache.lucene.search.grouping.SearchGroup;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the best hits of one group of shards, and counts the matches. */
+final class HitFinder {
+    private final Plan plan;
+    private final SearchRequest request;
+    private final ShardGroup group;
+    private final @Nullable Hit after;
+
+    /** With a scroll's last hit, the group is a single shard. */
+    HitFinder(Plan plan, ShardGroup group, @Nullable Hit after) {
+        this.plan = plan;
+        this.request = plan.request;
+        this.group = group;
+        this.after = after;
+    }
+
+    /** Whether hits depend on a shard's own document numbers, which a group of several would change. */
+    static boolean needsSingleShards(SearchRequest request, @Nullable Hit after) {
+        return after != null
+                || request.sort().stream().anyMatch(key -> key.field().equals(SortKey.DOC));
+    }
+
+    /** The total is exact if it is at most the limit. */
+    Matches find(int countLimit) throws IOException {
+        if (request.window() == 0) return new Matches(count(countLimit), Float.NaN, List.of());
+        if (plan.collapse != null) return matches(count(countLimit), collapsed(plan.collapse));
+        TopDocs top = top(collector(Math.max(0, countLimit)));
+        return matches(
+                top.totalHits.value(),
+                Arrays.stream(top.scoreDocs).map(doc -> hit(doc, null)).toList());
+    }
+
+    private long count(int limit) throws IOException {
+        if (limit == SearchRequest.COUNT_NONE) return 0;
+        TotalHitCountCollector counter = new TotalHitCountCollector() {
+            @Override
+            public LeafCollector getLeafCollector(LeafReaderContext segment) throws IOException {
+                if (getTotalHits() > limit) throw new CollectionTerminatedException();
+                return super.getLeafCollector(segment);
+            }
+        };
+        group.scan(plan.hitQuery, counter);
+        return counter.getTotalHits();
+    }
+
+    private TopDocs top(TopDocsCollector<?> collector) throws IOException {
+        group.scan(plan.hitQuery, collector);
+        return collector.topDocs();
+    }
+
+    private TopDocsCollector<?> collector(int countLimit) {
+        if (plan.sort.isEmpty()) {
+            ScoreDoc last = after == null ? null : new ScoreDoc(lastDocAmongTies(), after.score());
+            return new TopScoreDocCollectorManager(request.window(), last, countLimit).newCollector();
+        }
+        Sort sort = new Sort(plan.sort.stream().map(SortColumn::field).toArray(SortField[]::new));
+        return new TopFieldCollectorManager(sort, request.window(), lastSorted(), countLimit).newCollector();
+    }
+
+    private @Nullable FieldDoc lastSorted() {
+        if (after == null && request.searchAfter().isEmpty()) return null;
+        @Nullable Object[] values = new Object[plan.sort.size()];
+        JsonNode shown = Json.MAPPER.valueToTree(after == null ? request.searchAfter() : after.sortValues());
+        for (int i = 0; i < values.length; i++) values[i] = plan.sort.get(i).parse(shown.get(i));
+        return new FieldDoc(lastDocAmongTies(), Float.NaN, values);
+    }
+
+    /** Of the documents that tie with the previous page's last hit, the last one that has been shown. */
+    private int lastDocAmongTies() {
+        int rank = group.shards.getFirst().rank;
+        if (after == null || rank < after.rank()) return Integer.MAX_VALUE;
+        return rank == after.rank() ? after.doc() : -1;
+    }
+
+    private List<Hit> collapsed(MappedField field) throws IOException {
+        List<SortField> keys =
+                new ArrayList<>(plan.sort.stream().map(SortColumn::field).toList());
+        if (keys.isEmpty()) keys.add(SortField.FIELD_SCORE);
+        // A group keeps only the sort values of its best document, so the document's number rides along as one.
+        keys.add(SortField.FIELD_DOC);
+        var collector = new FirstPassGroupingCollector<>(
+                new CollapseKeys(field), new Sort(keys.toArray(SortField[]::new)), request.window());
+        group.scan(plan.hitQuery, collector);
+        List<Hit> hits = new ArrayList<>();
+        for (SearchGroup<Object> found :
+                Objects.requireNonNullElse(collector.getTopGroups(0), List.<SearchGroup<Object>>of())) {
+            Object[] values = found.sortValues;
+            float score = plan.sort.isEmpty() ? (Float) values[0] : Float.NaN;
+            hits.add(hit(new FieldDoc((Integer) values[values.length - 1], score, values), found.groupValue));
+        }
+        return hits;
+    }
+
+    private Hit hit(ScoreDoc found, @Nullable Object collapseKey) {
+        float score = found.score;
+        List<@Nullable Object> sortValues = new ArrayList<>(plan.sort.size());
+        for (int i = 0; i < plan.sort.size(); i++) {
+            Object value = ((FieldDoc) found).fields[i];
+            sortValues.add(plan.sort.get(i).show(value));
+            if (request.sort().get(i).field().equals(SortKey.SCORE)) score = (Float) value;
+        }
+        return new Hit(
+                group.shardOf(found.doc).rank,
+                group.docInShard(found.doc),
+                score,
+                sortValues,
+                collapseKey,
+                Hit.NOT_FETCHED);
+    }
+
+    private Matches matches(long total, List<Hit> hits) throws IOException {
+        if (hits.isEmpty()) return new Matches(total, Float.NaN, hits);
+        if (request.sort().isEmpty() || request.sort().getFirst().isBestScoreFirst())
+            return new Matches(total, hits.getFirst().score(), hits);
+        if (!request.trackScores()) return new Matches(total, Float.NaN, hits);
+        float maxScore = top(new TopScoreDocCollectorManager(1, 0).newCollector()).scoreDocs[0].score;
+        return new Matches(total, maxScore, scored(hits));
+    }
+
+    private List<Hit> scored(List<Hit> hits) throws IOException {
+        List<ScoreDoc> scores = hits.stream()
+                .map(hit -> new ScoreDoc(hit.doc(), Float.NaN, hit.rank()))
+                .toList();
+        for (ShardScanner shard : group.shards) {
+            ScoreDoc[] own =
+                    scores.stream().filter(doc -> doc.shardIndex == shard.rank).toArray(ScoreDoc[]::new);
+            if (own.length > 0) TopFieldCollector.populateScores(own, shard, plan.hitQuery);
+        }
+        return IntStream.range(0, hits.size())
+                .mapToObj(i -> hits.get(i).withScore(scores.get(i).score))
+                .toList();
+    }
+}

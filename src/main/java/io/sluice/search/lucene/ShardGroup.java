@@ -1,0 +1,64 @@
+package io.sluice.search.lucene;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.FilterCollector;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shards of one index that feed one collector, so that each skips what cannot beat the hits of those before it, and the count
+ * limit is reached once for all. Each still scores with its own statistics. Their documents are numbered one after another.
+ */
+final class ShardGroup implements Closeable {
+    final List<ShardScanner> shards;
+    private final int[] starts;
+    private final @Nullable MultiReader combined;
+
+    ShardGroup(List<ShardScanner> shards) throws IOException {
+        this.shards = shards;
+        this.starts = new int[shards.size()];
+        for (int i = 1; i < starts.length; i++)
+            starts[i] = starts[i - 1] + shards.get(i - 1).getIndexReader().maxDoc();
+        this.combined = shards.size() == 1
+                ? null
+                : new MultiReader(
+                        shards.stream().map(ShardScanner::getIndexReader).toArray(IndexReader[]::new), false);
+    }
+
+    void scan(Query query, Collector collector) throws IOException {
+        if (combined == null) {
+            shards.getFirst().scan(query, collector);
+            return;
+        }
+        Iterator<LeafReaderContext> renumbered = combined.leaves().iterator();
+        Collector shared = new FilterCollector(collector) {
+            @Override
+            public LeafCollector getLeafCollector(LeafReaderContext segment) throws IOException {
+                return in.getLeafCollector(renumbered.next());
+            }
+        };
+        for (ShardScanner shard : shards) shard.scan(query, shared);
+    }
+
+    ShardScanner shardOf(int doc) {
+        return shards.get(ReaderUtil.subIndex(doc, starts));
+    }
+
+    int docInShard(int doc) {
+        return doc - starts[ReaderUtil.subIndex(doc, starts)];
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (combined != null) combined.close();
+    }
+}

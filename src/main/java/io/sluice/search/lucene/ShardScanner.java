@@ -1,0 +1,41 @@
+package io.sluice.search.lucene;
+
+import java.io.IOException;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.Weight;
+
+/** Searches one shard for one search, and can be stopped between and within segments. */
+final class ShardScanner extends IndexSearcher {
+    private static final int LARGE_SEGMENT_DOCS = 100_000;
+
+    final int rank;
+    private final Pulse pulse;
+
+    ShardScanner(int rank, DirectoryReader reader, Pulse pulse) {
+        super(reader);
+        this.rank = rank;
+        this.pulse = pulse;
+    }
+
+    void scan(Query query, Collector collector) throws IOException {
+        Weight weight = createWeight(rewrite(query), collector.scoreMode(), 1);
+        collector.setWeight(weight);
+        for (LeafReaderContext segment : leafContexts) {
+            pulse.beat();
+            // Lucene scores in many small windows once it has a timeout to check, which a small segment does not repay.
+            setTimeout(
+                    segment.reader().maxDoc() < LARGE_SEGMENT_DOCS
+                            ? null
+                            : () -> {
+                                pulse.beat();
+                                return false;
+                            });
+            searchLeaf(segment, 0, DocIdSetIterator.NO_MORE_DOCS, weight, collector);
+        }
+    }
+}

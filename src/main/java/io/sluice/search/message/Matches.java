@@ -1,0 +1,48 @@
+package io.sluice.search.message;
+
+import io.sluice.search.request.SearchRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The best hits of some shards.
+ *
+ * @param total exact, unless it is above the request's count limit
+ * @param maxScore NaN if it is not tracked or nothing matched
+ */
+public record Matches(long total, float maxScore, List<Hit> hits) {
+    public static final Matches NONE = new Matches(0, Float.NaN, List.of());
+
+    /** The matches of all those shards together. */
+    public static Matches merge(List<Matches> parts, SearchRequest request) {
+        if (parts.size() == 1) return parts.getFirst();
+        long total = 0;
+        float maxScore = Float.NaN;
+        List<Hit> all = new ArrayList<>();
+        for (Matches part : parts) {
+            total += part.total;
+            if (Float.isNaN(maxScore) || part.maxScore > maxScore) maxScore = part.maxScore;
+            all.addAll(part.hits);
+        }
+        all.sort(Hit.order(request.sort()));
+        Set<@Nullable Object> groups = new HashSet<>();
+        List<Hit> best = all.stream()
+                .filter(hit -> request.collapse() == null || groups.add(hit.group()))
+                .limit(request.window())
+                .toList();
+        return new Matches(total, maxScore, best);
+    }
+
+    public Matches withHits(List<Hit> others) {
+        return new Matches(total, maxScore, others);
+    }
+
+    public long jsonBytes() {
+        long bytes = 0;
+        for (Hit hit : hits) bytes += hit.json().length;
+        return bytes;
+    }
+}

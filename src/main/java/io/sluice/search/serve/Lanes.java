@@ -1,0 +1,22 @@
+package io.sluice.search.serve;
+
+import java.time.Duration;
+
+/**
+ * The threads that search. Cheap and costly searches queue apart, so neither waits behind the other. Replication has threads of
+ * its own, and these are few enough that it always gets its share of the processors.
+ */
+public record Lanes(Lane cheap, Lane costly) implements AutoCloseable {
+    public static Lanes forProcessors(int processors) {
+        int threads = Math.max(1, processors - processors / 8);
+        return new Lanes(
+                new Lane("cheap", threads, Math.max(1, threads / 2), Duration.ofMillis(25)),
+                new Lane("costly", Math.max(1, processors * 3 / 4), 0, Duration.ofMillis(100)));
+    }
+
+    @Override
+    public void close() {
+        cheap.close();
+        costly.close();
+    }
+}

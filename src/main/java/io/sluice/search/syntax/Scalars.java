@@ -1,0 +1,91 @@
+package io.sluice.search.syntax;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.sluice.common.Decoder;
+import io.sluice.common.Encoder;
+import io.sluice.common.SluiceException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sort values and bucket keys: null, {@link Long}, {@link Float}, {@link Double} or {@link String}. They compare as
+ * Lucene compares them within a shard, and numbers of different types compare by value.
+ */
+public final class Scalars {
+    private enum Tag {
+        NULL,
+        LONG,
+        FLOAT,
+        DOUBLE,
+        STRING
+    }
+
+    private static final Tag[] TAGS = Tag.values();
+
+    private Scalars() {}
+
+    public static int compare(Object left, Object right) {
+        if (left instanceof Long a && right instanceof Long b) return Long.compare(a, b);
+        if (left instanceof Number a && right instanceof Number b)
+            return Double.compare(a.doubleValue(), b.doubleValue());
+        if (left instanceof String a && right instanceof String b) return compareCodePoints(a, b);
+        throw mixedTypes();
+    }
+
+    public static SluiceException mixedTypes() {
+        return SluiceException.illegalArgument(
+                "cannot sort or group by a field that is a keyword in one index and a number in another");
+    }
+
+    /** The order of UTF-8 bytes, which {@link String#compareTo} breaks above the surrogates. */
+    private static int compareCodePoints(String left, String right) {
+        for (int i = 0; i < Math.min(left.length(), right.length()); i++) {
+            if (left.charAt(i) != right.charAt(i)) return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+        }
+        return Integer.compare(left.length(), right.length());
+    }
+
+    /** A key that equals the same number from a whole-number field. */
+    public static Object key(double value) {
+        if (value == (long) value && Math.abs(value) < 0x1p53) return (long) value;
+        return value;
+    }
+
+    public static void write(@Nullable Object value, Encoder out) {
+        switch (value) {
+            case null -> out.number(Tag.NULL.ordinal());
+            case Long number -> out.number(Tag.LONG.ordinal()).number(number);
+            case Float number -> out.number(Tag.FLOAT.ordinal()).fixedInt(Float.floatToIntBits(number));
+            case Double number -> writeDouble(number, out.number(Tag.DOUBLE.ordinal()));
+            default -> out.number(Tag.STRING.ordinal()).string((String) value);
+        }
+    }
+
+    public static @Nullable Object read(Decoder in) {
+        return switch (in.choice(TAGS)) {
+            case NULL -> null;
+            case LONG -> in.number();
+            case FLOAT -> Float.intBitsToFloat(in.fixedInt());
+            case DOUBLE -> readDouble(in);
+            case STRING -> in.string();
+        };
+    }
+
+    public static void writeDouble(double value, Encoder out) {
+        out.fixedLong(Double.doubleToLongBits(value));
+    }
+
+    public static double readDouble(Decoder in) {
+        return Double.longBitsToDouble(in.fixedLong());
+    }
+
+    public static void render(@Nullable Object value, JsonGenerator json) throws IOException {
+        switch (value) {
+            case null -> json.writeNull();
+            case Long number -> json.writeNumber(number);
+            case Float number -> json.writeNumber(number);
+            case Double number -> json.writeNumber(number);
+            default -> json.writeString((String) value);
+        }
+    }
+}
