@@ -1,7 +1,5 @@
 package io.sluice.search.aggregation;
 
-import java.util.Arrays;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
@@ -10,6 +8,7 @@ import io.sluice.mapping.ValueFormat;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -102,7 +101,11 @@ final class Histogram implements Aggregation {
             this.workspace = workspace;
         }
 
-        private double[] steps() { return Arrays.stream(byStepBits.keys().toArray()).mapToDouble(Double::longBitsToDouble).toArray(); }
+        private double[] steps() {
+            return Arrays.stream(byStepBits.keys().toArray())
+                    .mapToDouble(Double::longBitsToDouble)
+                    .toArray();
+        }
 
         Bucket bucket(double step) {
             Bucket bucket = byStepBits.get(Double.doubleToLongBits(step));

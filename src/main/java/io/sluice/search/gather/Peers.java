@@ -37,7 +37,6 @@ public final class Peers {
         void expired();
     }
 
-    private final ClusterView cluster;
     private final Transport transport;
     private final Peer self;
     private final Counter extraCalls;
@@ -47,7 +46,6 @@ public final class Peers {
 
     public Peers(ClusterView cluster, Transport transport, ShardSearcher local, MeterRegistry meters) {
         this.extraCalls = meters.counter("sluice.search.extra.calls");
-        this.cluster = cluster;
         this.transport = transport;
         this.self = new Peer(cluster.localNode(), local, System.nanoTime());
         cluster.onChange(layout -> others.keySet().retainAll(layout.nodes().keySet()));

@@ -49,7 +49,7 @@ public final class LuceneSearch {
     private final LRUQueryCache filters;
     private final QueryCachingPolicy frequentFilters = new UsageTrackingQueryCachingPolicy(FILTER_HISTORY);
 
-    /** @param timeless whether the same request would find the same at any time */
+    /** It is timeless if the same request would find the same at any time. */
     public record Result(Findings findings, boolean timeless) {}
 
     public LuceneSearch(MemoryShares memory) {

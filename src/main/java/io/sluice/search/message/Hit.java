@@ -66,8 +66,8 @@ public record Hit(
             Object b = right.sortValues.get(i);
             SortKey key = sort.get(i);
             int order = a == null || b == null
-                    ? Boolean.compare(a == null, b == null) * (key.missingFirst() ? -1 : 1)
-                    : Scalars.compare(a, b) * (key.descending() ? -1 : 1);
+                    ? Boolean.compare((a == null) != key.missingFirst(), (b == null) != key.missingFirst())
+                    : key.descending() ? Scalars.compare(b, a) : Scalars.compare(a, b);
             if (order != 0) return order;
         }
         return 0;

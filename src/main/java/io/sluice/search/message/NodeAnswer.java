@@ -9,6 +9,8 @@ import java.util.Locale;
 /** A node's reply to a {@link NodeQuery}. The findings cover exactly the served shards. */
 public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings findings) {
     /**
+     * The checkpoint that answered for a shard.
+     *
      * @param ageOnArrivalMillis the age of the checkpoint's proof, less the time that the call has spent on this node. It
      *     may be negative. The gatherer adds the time since it sent the call, so no clocks of two machines are compared.
      */
