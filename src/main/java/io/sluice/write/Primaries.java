@@ -47,7 +47,7 @@ public final class Primaries implements AutoCloseable {
     private final ShardQueue.Pools pools = new ShardQueue.Pools(
             small,
             large,
-            task -> Thread.ofPlatform().name("force-merge").daemon().start(task));
+            task -> Thread.ofPlatform().name("write-slow").daemon().start(task));
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("write-expiry").daemon().factory());
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();

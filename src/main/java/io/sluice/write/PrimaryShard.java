@@ -194,6 +194,17 @@ final class PrimaryShard implements Primary {
         return after(link.confirm(), outcomes);
     }
 
+    /** Blocks while it searches. The reply's sequence number is that of the checkpoint that it searched. */
+    CompletableFuture<ShardReply> find(ShardRequest.Find find) throws IOException {
+        Mappings.Versioned mapping = host.mappings().require(find.mappingVersion());
+        try (ShardView published = storage.acquire()) {
+            if (published == null || !isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+            ShardReply found =
+                    new ShardReply.Done(find.matches().find(published, mapping.schema()), published.maxSeqNo());
+            return link.confirm().thenApply(_ -> found);
+        }
+    }
+
     /** Flushes what takes too much memory. It comes after a turn's answer is on its way, and before the next turn. */
     void relieveMemory() {
         host.memory().relieve(documents);
@@ -208,11 +219,9 @@ final class PrimaryShard implements Primary {
         }
     }
 
-    /** The write is acknowledged, so it is in this primary if it is in any: visibility needs no other proof. */
     CompletableFuture<ShardReply> awaitVisible(long seqNo, boolean publishNow) {
-        if (!isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         // A primary that was deposed without knowing it may lack the write.
-        if (seqNo > maxSeqNo) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        if (!isActive() || seqNo > maxSeqNo) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         return after(link.awaitVisible(seqNo, publishNow), List.of());
     }
 

@@ -50,7 +50,7 @@ final class ShardDocuments {
         return hits.length == 0 ? null : from(new StoredDocuments(view.reader()).read(hits[0].doc, true));
     }
 
-    private static Document from(StoredDocument stored) {
+    static Document from(StoredDocument stored) {
         return new Document(
                 stored.id(),
                 new Revision(stored.version(), stored.seqNo(), stored.primaryTerm()),

@@ -29,6 +29,7 @@ final class ShardQueue {
     private final Pools pools;
     private final SerialQueue turns = new SerialQueue();
     private final SerialQueue merges = new SerialQueue();
+    private final SerialQueue finds = new SerialQueue();
     private final InFlight queued = new InFlight(MAX_QUEUED_BYTES);
     private final AtomicInteger forcedMerges = new AtomicInteger();
 
@@ -52,6 +53,7 @@ final class ShardQueue {
             case ShardRequest.Reads reads -> inTurn(reads, () -> primary.read(reads.operations()));
             case ShardRequest.AwaitVisible await -> primary.awaitVisible(await.seqNo(), await.publishNow());
             case ShardRequest.Refresh _ -> primary.refresh();
+            case ShardRequest.Find find -> aside(finds, () -> primary.find(find));
             case ShardRequest.Merge merge -> merge(merge);
             case ShardRequest.Stats _ ->
                 CompletableFuture.completedFuture(new ShardReply.Counted(primary.stats(forcedMerges.get())));
@@ -109,9 +111,14 @@ final class ShardQueue {
 
     private CompletableFuture<ShardReply> merge(ShardRequest.Merge merge) {
         forcedMerges.incrementAndGet();
+        return aside(merges, () -> primary.merge(merge)).whenComplete((_, _) -> forcedMerges.decrementAndGet());
+    }
+
+    /** Runs slow work that needs no turn. */
+    private CompletableFuture<ShardReply> aside(SerialQueue queue, Callable<CompletableFuture<ShardReply>> work) {
         CompletableFuture<CompletableFuture<ShardReply>> result = new CompletableFuture<>();
-        merges.submit(pools.blocking(), () -> complete(result, () -> primary.merge(merge)));
-        return result.thenCompose(Function.identity()).whenComplete((_, _) -> forcedMerges.decrementAndGet());
+        queue.submit(pools.blocking(), () -> complete(result, work));
+        return result.thenCompose(Function.identity());
     }
 
     private static <T> void complete(CompletableFuture<T> result, Callable<T> work) {

@@ -23,6 +23,8 @@ sealed interface ShardRequest {
 
     record Stats() implements ShardRequest {}
 
+    record Find(long mappingVersion, Matches matches) implements ShardRequest {}
+
     static ShardRequest readFrom(Decoder in) {
         return switch (in.count()) {
             case 0 -> new Writes(Stamp.readFrom(in), in.number(), in.list(Operation::readFrom));
@@ -31,6 +33,7 @@ sealed interface ShardRequest {
             case 3 -> new Refresh();
             case 4 -> new Merge(in.count(), in.flag());
             case 5 -> new Stats();
+            case 6 -> new Find(in.number(), Matches.readFrom(in));
             default -> throw new CorruptDataException("unknown request");
         };
     }
@@ -46,6 +49,7 @@ sealed interface ShardRequest {
             case Refresh _ -> out.number(3);
             case Merge merge -> out.number(4).number(merge.maxSegments()).flag(merge.onlyDeletes());
             case Stats _ -> out.number(5);
+            case Find find -> find.matches().writeTo(out.number(6).number(find.mappingVersion()));
         }
     }
 
@@ -53,6 +57,7 @@ sealed interface ShardRequest {
         return switch (this) {
             case Writes writes -> Operation.costBytes(writes.operations());
             case Reads reads -> Operation.costBytes(reads.operations());
+            case Find find -> 512L * find.matches().size();
             case AwaitVisible _, Refresh _, Merge _, Stats _ -> 512;
         };
     }

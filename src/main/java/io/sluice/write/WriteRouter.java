@@ -115,6 +115,15 @@ public final class WriteRouter implements AutoCloseable {
         return all(ask(shardsOf(indices), new ShardRequest.Merge(maxSegments, onlyDeletes), MAX_MERGE_WAIT));
     }
 
+    /** The outcomes are the documents, or one failure. The token names the checkpoint that was searched. */
+    public CompletableFuture<Results> find(IndexMetadata index, ShardId shard, Matches matches) {
+        return ask(Map.of(shard, index.name()), new ShardRequest.Find(index.mappingVersion(), matches), MAX_WAIT)
+                .getFirst()
+                .reply()
+                .thenApply(ShardReply.Done.class::cast)
+                .thenApply(done -> new Results(done.outcomes(), Token.of(Map.of(shard, done.maxSeqNo()))));
+    }
+
     /** The primaries' figures. A shard whose primary does not answer at once is left out. */
     public CompletableFuture<Map<ShardId, ShardStats>> stats(List<IndexMetadata> indices) {
         Delivery.Patience patience = Delivery.Patience.from(Duration.ZERO, MAX_STATS_WAIT);

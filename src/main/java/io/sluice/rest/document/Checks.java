@@ -19,6 +19,11 @@ final class Checks {
                 400, "action_request_validation_exception", "Validation Failed: 1: " + problem + ";");
     }
 
+    static SluiceException conflict(@Nullable String id, String reason) {
+        return new SluiceException(
+                409, "version_conflict_engine_exception", "[" + id + "]: version conflict, " + reason);
+    }
+
     static void id(String id) {
         if (id.isEmpty()) throw SluiceException.illegalArgument("if _id is specified it must not be empty");
         wellFormed("_id", id);

@@ -2,8 +2,10 @@ package io.sluice.rest.document;
 
 import io.sluice.mapping.Schemas;
 import io.sluice.rest.IndexCreator;
+import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.Route;
+import io.sluice.security.Role;
 import io.sluice.write.WriteRouter;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,13 @@ public final class DocumentEndpoints {
         routes.addAll(new WriteEndpoints(dispatcher).routes());
         routes.addAll(new GetEndpoints(dispatcher).routes());
         routes.addAll(new PublishEndpoints(router, resolver).routes());
+        routes.add(Route.named("delete_by_query", Role.WRITE)
+                .on("POST", "/{index}/_delete_by_query")
+                .params("routing", "conflicts", "max_docs", "refresh", "wait_for_completion")
+                .params(IndexExpression.PARAMS)
+                .body()
+                .to(request ->
+                        new DeleteByQuery(router, request).start(resolver.resolve(IndexExpression.of(request)))));
     }
 
     public List<Route> routes() {

@@ -54,11 +54,6 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
         return item;
     }
 
-    SluiceException conflict(String reason) {
-        return new SluiceException(
-                409, "version_conflict_engine_exception", "[" + id + "]: version conflict, " + reason);
-    }
-
     /** Adds the index and shard to an error, as far as they are known. */
     ObjectNode locate(ObjectNode error) {
         if (item == null) return error;

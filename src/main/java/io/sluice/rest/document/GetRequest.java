@@ -76,8 +76,10 @@ final class GetRequest extends DocumentRequest {
         if (outcome instanceof Outcome.Failed failed) return failed.cause();
         Document found = found();
         if (found == null || version == null || version == found.revision().version()) return null;
-        return conflict("current version [" + found.revision().version() + "] is different than the one provided ["
-                + version + "]");
+        return Checks.conflict(
+                id,
+                "current version [" + found.revision().version() + "] is different than the one provided [" + version
+                        + "]");
     }
 
     /** Naming stored fields turns the source off, unless it is asked for too. */

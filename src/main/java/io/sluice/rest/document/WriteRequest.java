@@ -186,7 +186,7 @@ final class WriteRequest extends DocumentRequest {
             case Outcome.Written _, Outcome.Found _ -> null;
             case Outcome.Missing _ ->
                 new SluiceException(404, "document_missing_exception", "[" + id + "]: document missing");
-            case Outcome.Conflict conflict -> conflict(condition.explain(conflict));
+            case Outcome.Conflict conflict -> Checks.conflict(id, condition.explain(conflict));
             case Outcome.Failed failed -> failed.cause();
         };
     }
