@@ -52,6 +52,7 @@ final class Exchange {
     private Presentation presentation = Presentation.PLAIN;
     private @Nullable RequestBody body;
     private boolean awaitsContinue;
+    private long declaredBytes;
     private long stallTimer = -1;
     private volatile boolean clientLeft;
     private volatile @Nullable CompletableFuture<?> cancellable;
@@ -138,7 +139,8 @@ final class Exchange {
     private void readBody(Route route, RestRequest head) {
         BodyBudget.Claim claim = services.budget().claim(route.role() == Role.WRITE);
         String length = http.getHeader(HttpHeaders.CONTENT_LENGTH);
-        if (length != null) claim.checkSize(Long.parseLong(length));
+        declaredBytes = length == null ? -1 : Long.parseLong(length);
+        claim.checkSize(declaredBytes);
         RequestBody incoming = new RequestBody(claim, http.getHeader(HttpHeaders.CONTENT_ENCODING));
         body = incoming;
         http.handler(chunk -> onChunk(route, incoming, chunk));
@@ -153,13 +155,13 @@ final class Exchange {
             if (incoming.size() == 0 && route.takesBody())
                 RequestBody.checkType(http.getHeader(HttpHeaders.CONTENT_TYPE));
             incoming.append(chunk);
-            if (stallTimer < 0 && incoming.size() > BodyBudget.SMALL_BYTES) watchForStall(incoming);
+            if (stallTimer < 0 && incoming.size() != declaredBytes) watchForStall(incoming);
         } catch (SluiceException e) {
             refuse(e);
         }
     }
 
-    /** A client that stops halfway through a large body would otherwise hold its share of the budget for ever. */
+    /** A client that stops halfway through a body would otherwise hold its share of the budget for ever. */
     private void watchForStall(RequestBody incoming) {
         int sizeBefore = incoming.size();
         stallTimer = context.owner().setTimer(STALL_MILLIS, _ -> {
