@@ -1,5 +1,7 @@
 package io.sluice.shard;
 
+import java.util.List;
+
 import io.sluice.common.CorruptDataException;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
@@ -12,6 +14,8 @@ public record IndexFile(String name, long length, int checksum) {
         if (!NAME.matcher(name).matches()) throw new CorruptDataException("not an index file name: " + name);
         if (length < 0) throw new CorruptDataException(name + " has a negative length");
     }
+
+    public static long totalLength(List<IndexFile> files) { return files.stream().mapToLong(IndexFile::length).sum(); }
 
     public static IndexFile readFrom(Decoder in) {
         return new IndexFile(in.string(), in.number(), in.fixedInt());

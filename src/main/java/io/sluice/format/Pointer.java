@@ -1,0 +1,26 @@
+package io.sluice.format;
+
+import io.sluice.common.CheckpointId;
+import io.sluice.common.Decoder;
+import io.sluice.common.Encoder;
+
+/**
+ * Where a checkpoint is.
+ *
+ * @param slice the files that came with this checkpoint, followed by its manifest: all that an up-to-date copy needs
+ */
+public record Pointer(CheckpointId id, Extent slice, int manifestLength) {
+    public Extent manifest() {
+        return new Extent(slice.key(), slice.end() - manifestLength, manifestLength);
+    }
+
+    static Pointer readFrom(Decoder in) {
+        return new Pointer(CheckpointId.readFrom(in), Extent.readFrom(in), in.count());
+    }
+
+    void writeTo(Encoder out) {
+        id.writeTo(out);
+        slice.writeTo(out);
+        out.number(manifestLength);
+    }
+}

@@ -1,0 +1,90 @@
+package io.sluice.replication.follow;
+
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Head;
+import io.sluice.format.Owner;
+import io.sluice.format.Pointer;
+import io.sluice.format.Stored;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Moment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a writer's head for all the copies that follow it, and draws their freshness proofs from it. Only a read
+ * proves anything: a hint may have waited in a queue.
+ */
+final class HeadReader {
+    private final NodeContext node;
+    private final BiConsumer<Head, List<Copy>> onHead;
+
+    HeadReader(NodeContext node, BiConsumer<Head, List<Copy>> onHead) {
+        this.node = node;
+        this.onHead = onHead;
+    }
+
+    void read(String writer, List<Copy> copies) {
+        Requests requests = requestsFor(copies);
+        // Taken before the read: the owner record must name the same term before it and after it.
+        Map<Copy, Long> terms = new LinkedHashMap<>();
+        for (Copy copy : copies) {
+            if (writer.equals(copy.source().writer())) terms.put(copy, copy.source().term());
+        }
+        Moment sentAt = Moment.now(node.fibers());
+        Head head = Stored.head(requests, writer).value();
+        onHead.accept(head, copies);
+        List<CompletableFuture<Void>> ownerReads = new ArrayList<>();
+        terms.forEach((copy, term) -> {
+            if (!proveIfHeld(head, copy, sentAt)) ownerReads.add(node.fibers().run(() -> proveByOwner(requests, head, copy, term, sentAt)));
+        });
+        node.fibers().awaitAll(ownerReads);
+    }
+
+    void findOwners(List<Copy> copies) {
+        Requests requests = requestsFor(copies);
+        node.fibers().awaitAll(copies.stream().map(copy -> node.fibers().run(() -> readOwner(requests, copy))).toList());
+    }
+
+    /** Nobody else can claim a shard that an unsealed head holds, so that head had the latest checkpoint. */
+    boolean proveIfHeld(Head head, Copy copy, Moment sentAt) {
+        Head.Entry entry = head.entry(copy.shard());
+        if (head.sealed() || entry == null || entry.released()) return false;
+        prove(copy, Owner.Base.of(entry, null), sentAt);
+        return true;
+    }
+
+    /** The shard was free to claim or not yet published. If nobody has claimed it even now, nobody had then. */
+    private void proveByOwner(Requests requests, Head head, Copy copy, long term, Moment sentAt) {
+        Owner owner = readOwner(requests, copy);
+        if (owner == null || owner.term() != term) return;
+        Head.Entry entry = head.entry(copy.shard(), term);
+        prove(copy, entry == null ? owner.base() : Owner.Base.of(entry, null), sentAt);
+    }
+
+    private void prove(Copy copy, Owner.Base latest, Moment sentAt) {
+        Pointer checkpoint = latest.checkpoint();
+        if (checkpoint == null) return;
+        copy.aimAt(checkpoint);
+        // The writer neither waits for a copy that it does not list nor keeps files for it.
+        if (latest.copies().contains(node.name())) copy.prove(checkpoint.id(), sentAt);
+    }
+
+    private static @Nullable Owner readOwner(Requests requests, Copy copy) {
+        Stored<Owner> stored = Stored.owner(requests, copy.shard());
+        if (stored == null || stored.value().isTombstone()) return null;
+        Owner owner = stored.value();
+        if (owner.term() > copy.source().term()) copy.source().readSoon();
+        copy.source().onOwner(owner.term(), owner.writer());
+        return owner;
+    }
+
+    private Requests requestsFor(List<Copy> copies) {
+        return node.bucket().requests(Priority.URGENT, () -> copies.stream().anyMatch(Copy::isOpen));
+    }
+}

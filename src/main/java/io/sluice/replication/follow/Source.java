@@ -1,0 +1,77 @@
+package io.sluice.replication.follow;
+
+import io.sluice.format.Head;
+import io.sluice.replication.message.Messages;
+import org.jspecify.annotations.Nullable;
+
+/** Which writer a copy follows, and when its head must next be read. */
+final class Source {
+    /** Leaves two more tries inside the 10 s limit, and keeps an idle cluster at a third of a request per node. */
+    private static final long READ_EVERY_MILLIS = 3_000;
+
+    /** With no hints, reads are also how checkpoints are found. */
+    private static final long READ_WITHOUT_HINTS_MILLIS = 1_000;
+
+    private static final long MIN_GAP_MILLIS = 50;
+    private static final long HINT_OVERDUE_MILLIS = Messages.HEARTBEAT_MILLIS * 5 / 2;
+
+    private @Nullable String writer;
+    private long term;
+    private Head.@Nullable Entry entry;
+    private long entryCounter;
+    private long hintedAt = -HINT_OVERDUE_MILLIS;
+    private long readAt = -READ_EVERY_MILLIS;
+    private boolean readSoon;
+
+    /** Null until an owner is known. */
+    @Nullable
+    String writer() {
+        return writer;
+    }
+
+    long term() {
+        return term;
+    }
+
+    /** The newest head entry seen. */
+    Head.@Nullable Entry entry() {
+        return entry;
+    }
+
+    boolean released() {
+        return entry != null && entry.released() && entry.term() == term;
+    }
+
+    void onOwner(long ownerTerm, String ownerWriter) {
+        if (ownerTerm <= term) return;
+        term = ownerTerm;
+        writer = ownerWriter;
+    }
+
+    /** Takes an entry of a stored head, unless a newer one came first. */
+    void onEntry(Head head, Head.Entry seen) {
+        onOwner(seen.term(), head.writer());
+        if (entry == null || seen.term() > entry.term() || (seen.term() == entry.term() && head.counter() > entryCounter)) {
+            entry = seen;
+            entryCounter = head.counter();
+        }
+    }
+
+    void onHint(String from, long now) {
+        if (from.equals(writer)) hintedAt = now;
+    }
+
+    void onRead(long sentAt) {
+        readAt = sentAt;
+        readSoon = false;
+    }
+
+    void readSoon() {
+        readSoon = true;
+    }
+
+    long nextReadAt() {
+        if (readSoon) return readAt + MIN_GAP_MILLIS;
+        return Math.clamp(hintedAt + HINT_OVERDUE_MILLIS, readAt + READ_WITHOUT_HINTS_MILLIS, readAt + READ_EVERY_MILLIS);
+    }
+}

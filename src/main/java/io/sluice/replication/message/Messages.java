@@ -1,0 +1,27 @@
+package io.sluice.replication.message;
+
+import io.sluice.transport.Transport;
+import java.time.Duration;
+
+/** The transport actions of replication. */
+public final class Messages {
+    /** A stored head. The reply is a list of {@link CopyReport}s. */
+    public static final Transport.Action HINT = new Transport.Action("replication.hint", Transport.Lane.CONTROL);
+
+    /** A head that is about to be written. Its packs may be fetched, but nothing in it may be applied. */
+    public static final Transport.Action PACKS_STORED = new Transport.Action("replication.packs", Transport.Lane.CONTROL);
+
+    /** A shard and a published checkpoint. The reply means that the node will never serve an earlier one. */
+    public static final Transport.Action AWAIT_VISIBLE = new Transport.Action("replication.visible", Transport.Lane.CONTROL);
+
+    /** The reply is the id of the node's running writer, or empty. */
+    public static final Transport.Action WRITER_ID = new Transport.Action("replication.writer", Transport.Lane.CONTROL);
+
+    public static final Duration TIMEOUT = Duration.ofSeconds(2);
+    public static final byte[] EMPTY = new byte[0];
+
+    /** A writer repeats its hint this often, so that its followers can tell a quiet writer from a lost one. */
+    public static final long HEARTBEAT_MILLIS = 500;
+
+    private Messages() {}
+}

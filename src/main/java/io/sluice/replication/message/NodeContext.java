@@ -1,0 +1,32 @@
+package io.sluice.replication.message;
+
+import io.sluice.blob.Bucket;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.common.ShardId;
+import io.sluice.runtime.Fibers;
+import io.sluice.shard.ShardHost;
+import io.sluice.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every part of replication needs from its node.
+ *
+ * @param cleanupGraceMillis how long an object stays after its last use. Other cleanup periods are multiples of it.
+ * @param statusChanged asks for the node's status to be sent to the controller soon
+ */
+public record NodeContext(
+        Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster, ShardHost host, long cleanupGraceMillis, Runnable statusChanged) {
+
+    public String name() {
+        return cluster.localNode();
+    }
+
+    public long now() {
+        return fibers.millis();
+    }
+
+    public Layout.@Nullable Assignment assignment(ShardId shard) {
+        return cluster.layout().shards().get(shard);
+    }
+}

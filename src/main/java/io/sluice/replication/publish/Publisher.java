@@ -1,0 +1,204 @@
+package io.sluice.replication.publish;
+
+import java.util.HashMap;
+
+import io.sluice.blob.Hedging;
+import io.sluice.blob.Requests;
+import io.sluice.common.ShardId;
+import io.sluice.format.Bundle;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.Manifest;
+import io.sluice.format.Stored;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Changes;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import io.sluice.runtime.Signal;
+import io.sluice.shard.Snapshot;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The one fiber that writes a writer's head. Each round stores the snapshots that are ready in shared packs, and then
+ * replaces the head on the condition that nobody has sealed it.
+ */
+final class Publisher {
+    /** One request moves this much in about 45 ms. More than this is quicker as several packs side by side. */
+    private static final long PACK_BYTES = 4L << 20;
+
+    /** How long shards that are ready wait for one that began to flush with them. After that it joins a later pack. */
+    private static final long LINGER_MILLIS = 120;
+
+    private static final long CHORES_EVERY_MILLIS = 500;
+
+    /** A change that is in no hurry waits this long for a refresh to carry it. */
+    private static final long PIGGYBACK_MILLIS = 1_500;
+
+    /** Gets fill slots but cause no checkpoint. This many are worth a head, so that a takeover has little to read. */
+    private static final long IDLE_SLOTS = 16;
+
+    private final NodeContext node;
+    private final Writer writer;
+    private final Hints hints;
+    private final Requests packRequests;
+    private final Requests headRequests;
+    private final Signal wake;
+    private final Changes changes;
+    private final Map<Tenure, Long> flushingSince = new LinkedHashMap<>();
+    private final Map<Tenure, Snapshot> ready = new LinkedHashMap<>();
+    private final Map<ShardId, Long> forgottenTerms = new HashMap<>();
+    private Stored<Head> head;
+    private long headAt;
+    private long readySince;
+    private long packsWritten;
+    private long packsPublished;
+
+    Publisher(NodeContext node, Writer writer, Hints hints, Requests requests, Stored<Head> created) {
+        this.node = node;
+        this.writer = writer;
+        this.hints = hints;
+        // Few requests lie between a write and its replicas, and freshness is the sum of their tails.
+        this.packRequests = requests.hedged(new Hedging(0.1));
+        this.headRequests = requests.hedged(new Hedging(0.1));
+        this.wake = new Signal(node.fibers());
+        this.changes = new Changes(node.fibers());
+        this.head = created;
+    }
+
+    /** The last head that is known to be stored. */
+    Head head() {
+        return head.value();
+    }
+
+    /** Packs from this number on may be named by a head that is still to come. */
+    long packsPublished() {
+        return packsPublished;
+    }
+
+    /** Announces a snapshot, so that others wait a little for it. */
+    void expect(Tenure tenure) {
+        flushingSince.put(tenure, node.now());
+    }
+
+    /** Returns once the snapshot is published. */
+    void publish(Tenure tenure, Snapshot snapshot) {
+        flushingSince.remove(tenure);
+        if (ready.isEmpty()) readySince = node.now();
+        ready.put(tenure, snapshot);
+        publishStaged(tenure);
+    }
+
+    /** Returns once the tenure's next checkpoint is published. */
+    void publishStaged(Tenure tenure) {
+        Checkpoints.Staged before = tenure.checkpoints().published();
+        wake.raise();
+        BooleanSupplier done = () -> !Objects.equals(before, tenure.checkpoints().published());
+        changes.await(() -> !writer.running() || done.getAsBoolean(), Fibers.FOREVER);
+        if (!done.getAsBoolean()) writer.checkRunning();
+    }
+
+    /** Drops a released entry from the next head. If the shard has come back since, its new entry stays. */
+    void forget(ShardId shard, long term) { forgottenTerms.put(shard, term); }
+
+    void wake() {
+        wake.raise();
+        changes.announce();
+    }
+
+    void run() {
+        while (writer.running()) {
+            long linger = lingerMillis();
+            if (linger > 0) {
+                wake.await(linger);
+                continue;
+            }
+            writer.tenures().forEach(Tenure::review);
+            if (!ready.isEmpty() || headIsDue()) publishRound();
+            else wake.await(CHORES_EVERY_MILLIS);
+        }
+    }
+
+    private long lingerMillis() {
+        if (ready.isEmpty() || flushingSince.isEmpty()) return 0;
+        return Math.min(readySince, Collections.max(flushingSince.values())) + LINGER_MILLIS - node.now();
+    }
+
+    private boolean headIsDue() {
+        long sinceHead = node.now() - headAt;
+        boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
+        for (Tenure tenure : writer.tenures()) {
+            if (!Objects.equals(tenure.checkpoints().newest(), tenure.checkpoints().published())) return true;
+            Head.Entry stored = head().entry(tenure.shard(), tenure.term());
+            if (stored == null || stored.released()) continue;
+            if (tenure.roster().needsPublishing() || (!mayWait && tenure.differsFrom(stored))) return true;
+        }
+        long slotsFreed = logStart() - head().logStart();
+        return !mayWait && (!forgottenTerms.isEmpty() || slotsFreed >= (sinceHead > node.cleanupGraceMillis() ? 1 : IDLE_SLOTS));
+    }
+
+    private void publishRound() {
+        storePacks();
+        Map<Tenure, Head.Entry> proposed = new LinkedHashMap<>();
+        SortedMap<ShardId, Head.Entry> entries = new TreeMap<>();
+        for (Head.Entry old : head().entries()) {
+            if (old.term() > forgottenTerms.getOrDefault(old.shard(), 0L)) entries.put(old.shard(), old);
+        }
+        forgottenTerms.clear();
+        List<Manifest> manifests = new ArrayList<>();
+        for (Tenure tenure : writer.tenures()) {
+            Head.Entry stored = head().entry(tenure.shard(), tenure.term());
+            // A release is final, even though its tenure may take a moment more to end.
+            Head.Entry entry = stored != null && stored.released() ? null : tenure.proposeEntry();
+            if (entry == null) continue;
+            proposed.put(tenure, entry);
+            entries.put(tenure.shard(), entry);
+            manifests.add(Objects.requireNonNull(tenure.checkpoints().newest()).manifest());
+        }
+        Head next = head().next(logStart(), List.copyOf(entries.values()));
+        if (packsWritten > packsPublished) hints.announcePacks(next);
+        Moment sentAt = Moment.now(node.fibers());
+        if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged()) instanceof Requests.Outcome.Won won)) {
+            writer.end("its head is sealed");
+            return;
+        }
+        head = new Stored<>(next, won.etag());
+        headAt = node.now();
+        packsPublished = packsWritten;
+        proposed.forEach(Tenure::onPublished);
+        hints.announceHead(next, manifests, sentAt);
+        changes.announce();
+    }
+
+    private void storePacks() {
+        List<Bundle> packs = new ArrayList<>();
+        Map<Tenure, Checkpoints.Staged> written = new LinkedHashMap<>();
+        // In the order of shards, so that a node that follows only some of them tends to find those together.
+        for (Tenure tenure : writer.tenures()) {
+            Snapshot snapshot = ready.remove(tenure);
+            if (snapshot == null) continue;
+            if (packs.isEmpty() || packs.getLast().length() >= PACK_BYTES) packs.add(new Bundle(Keys.pack(writer.id(), packsWritten++)));
+            written.put(tenure, tenure.checkpoints().writeInto(packs.getLast(), snapshot));
+        }
+        node.fibers().awaitAll(packs.stream().map(pack -> node.fibers().run(() -> pack.upload(packRequests))).toList());
+        written.forEach((tenure, staged) -> tenure.checkpoints().stage(staged));
+    }
+
+    /**
+     * A checkpoint may hold records that the log does not have yet; it is as durable as they would be. But the start
+     * never passes the confirmed slots, so that a takeover finds every later slot that can be confirmed.
+     */
+    private long logStart() {
+        long confirmed = writer.log().confirmedSlots();
+        return writer.tenures().stream().mapToLong(Tenure::firstSlotNeeded).reduce(confirmed, Math::min);
+    }
+}
