@@ -1,0 +1,87 @@
+package io.sluice.catalog;
+
+import io.sluice.common.ShardId;
+import io.sluice.replication.takeover.Retirement;
+import io.sluice.runtime.Fibers;
+import io.sluice.shard.Freshness;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The catalog for the rest of a node: callable from any thread, with each change pushed to the other nodes. */
+public final class SharedCatalog implements CatalogService {
+    private static final Transport.Action CHANGED = new Transport.Action("catalog.changed", Transport.Lane.CONTROL);
+    private static final Duration PUSH_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Fibers fibers;
+    private final BucketCatalog stored;
+    private final Transport transport;
+    private final Supplier<Stream<String>> liveNodes;
+    private final Retirement retirement;
+
+    public SharedCatalog(Fibers fibers, BucketCatalog stored, Transport transport, Supplier<Stream<String>> liveNodes, Retirement retirement) {
+        this.fibers = fibers;
+        this.stored = stored;
+        this.transport = transport;
+        this.liveNodes = liveNodes;
+        this.retirement = retirement;
+        transport.register(CHANGED, (_, request) -> fibers.supply(() -> {
+            stored.accept(CatalogObject.decode(request).catalog());
+            return new byte[0];
+        }));
+    }
+
+    @Override
+    public Catalog current() {
+        return stored.current();
+    }
+
+    @Override
+    public Freshness freshness() {
+        return stored.freshness();
+    }
+
+    @Override
+    public CompletableFuture<Catalog> refresh() {
+        return offFiber(stored::refresh);
+    }
+
+    @Override
+    public CompletableFuture<Change> update(UnaryOperator<Catalog> change) {
+        return offFiber(() -> apply(change));
+    }
+
+    @Override
+    public CompletableFuture<Void> retire(List<ShardId> deleted) {
+        return offFiber(() -> {
+                    retirement.retire(deleted);
+                    return apply(catalog -> catalog.withRetired(deleted));
+                })
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public void onChange(Consumer<Catalog> listener) {
+        stored.onChange(listener);
+    }
+
+    private Change apply(UnaryOperator<Catalog> change) {
+        CatalogObject result = stored.update(change);
+        byte[] message = result.encode();
+        CompletableFuture<Void> pushed = CompletableFuture.allOf(liveNodes.get()
+                .map(node -> transport.call(node, CHANGED, message, PUSH_TIMEOUT))
+                .toArray(CompletableFuture<?>[]::new));
+        fibers.waitFor(pushed, Fibers.FOREVER);
+        return new Change(result.catalog(), !pushed.isCompletedExceptionally());
+    }
+
+    /** What callers do next may take long, and must not hold up the protocol. */
+    private <T> CompletableFuture<T> offFiber(Supplier<T> body) {
+        return fibers.supply(body).whenCompleteAsync((_, _) -> {}, fibers::offload);
+    }
+}
