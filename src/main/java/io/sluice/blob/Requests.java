@@ -1,5 +1,9 @@
 package io.sluice.blob;
 
+import io.sluice.blob.BlobStore.Blob;
+import io.sluice.blob.BlobStore.Body;
+import io.sluice.blob.BlobStore.Condition;
+import io.sluice.blob.BlobStore.Upload;
 import io.sluice.runtime.Fibers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -7,11 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.blob.BlobStore.Blob;
-import io.sluice.blob.BlobStore.Body;
-import io.sluice.blob.BlobStore.Condition;
-import io.sluice.blob.BlobStore.Upload;
 
 /** Store operations that end with a definite outcome, however many tries that takes. For fibers only. */
 public final class Requests {
@@ -56,7 +55,9 @@ public final class Requests {
     public void read(String key, long end, Resumable target) {
         sender.send(end - target.nextOffset(), null, store -> {
             long from = target.nextOffset();
-            return from >= end ? CompletableFuture.<Void>completedFuture(null) : store.read(key, from, end - from, target.sinkFrom(from));
+            return from >= end
+                    ? CompletableFuture.<Void>completedFuture(null)
+                    : store.read(key, from, end - from, target.sinkFrom(from));
         });
     }
 
@@ -76,7 +77,8 @@ public final class Requests {
         for (long offset = 0; offset < content.length(); offset += PART_BYTES) {
             Body part = content.range(offset, Math.min(PART_BYTES, content.length() - offset));
             int number = parts.size() + 1;
-            parts.add(fibers.supply(() -> sender.send(part.length(), null, store -> store.uploadPart(upload, number, part))));
+            parts.add(fibers.supply(
+                    () -> sender.send(part.length(), null, store -> store.uploadPart(upload, number, part))));
         }
         try {
             List<String> etags = fibers.awaitAll(parts);
@@ -96,7 +98,8 @@ public final class Requests {
     public Outcome write(String key, byte[] bytes, Condition condition) {
         while (true) {
             try {
-                return new Outcome.Won(sender.send(bytes.length, hedging, store -> store.put(key, Body.of(bytes), condition)));
+                return new Outcome.Won(
+                        sender.send(bytes.length, hedging, store -> store.put(key, Body.of(bytes), condition)));
             } catch (BlobException e) {
                 if (e.kind() != BlobException.Kind.CONDITION_FAILED) throw e;
             }

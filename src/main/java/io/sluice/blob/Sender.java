@@ -12,7 +12,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends one request again and again, within the budget, until the store gives a definite answer. */
-record Sender(Fibers fibers, BlobStore store, RequestBudget budget, StoreHealth health, Priority priority, BooleanSupplier wanted) {
+record Sender(
+        Fibers fibers,
+        BlobStore store,
+        RequestBudget budget,
+        StoreHealth health,
+        Priority priority,
+        BooleanSupplier wanted) {
     private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long MAX_PAUSE_MILLIS = 1_000;
@@ -23,7 +29,8 @@ record Sender(Fibers fibers, BlobStore store, RequestBudget budget, StoreHealth 
     /** Throws a {@link BlobException} of kind NOT_FOUND, CONDITION_FAILED or LOCAL. */
     <T> T send(long bytes, @Nullable Hedging hedging, Function<BlobStore, CompletableFuture<T>> request) {
         // Bulk transfers may take any time; the client ends those that stall.
-        long patience = priority == Priority.URGENT ? URGENT_PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI : Fibers.FOREVER;
+        long patience =
+                priority == Priority.URGENT ? URGENT_PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI : Fibers.FOREVER;
         long pause = FIRST_PAUSE_MILLIS;
         for (int attempt = 1; ; attempt++) {
             try {
@@ -34,7 +41,8 @@ record Sender(Fibers fibers, BlobStore store, RequestBudget budget, StoreHealth 
             } catch (BlobException e) {
                 if (isDefinite(e)) throw e;
                 if (e.kind() == BlobException.Kind.THROTTLED) pause = Math.max(pause, 4 * FIRST_PAUSE_MILLIS);
-                if (attempt >= 8 && Integer.bitCount(attempt) == 1) LOG.warn("{} tries so far: {}", attempt, e.getMessage());
+                if (attempt >= 8 && Integer.bitCount(attempt) == 1)
+                    LOG.warn("{} tries so far: {}", attempt, e.getMessage());
             }
             fibers.sleep(fibers.random().nextLong(pause / 2, pause));
             pause = Math.min(MAX_PAUSE_MILLIS, pause * 2);
@@ -59,7 +67,9 @@ record Sender(Fibers fibers, BlobStore store, RequestBudget budget, StoreHealth 
                 }
             }
             for (long left; (left = patience - (fibers.millis() - start)) > 0; ) {
-                fibers.waitFor(CompletableFuture.anyOf(out.toArray(CompletableFuture<?>[]::new)), Math.min(left, WANTED_CHECK_MILLIS));
+                fibers.waitFor(
+                        CompletableFuture.anyOf(out.toArray(CompletableFuture<?>[]::new)),
+                        Math.min(left, WANTED_CHECK_MILLIS));
                 for (CompletableFuture<T> sent : List.copyOf(out)) {
                     if (!sent.isDone()) continue;
                     out.remove(sent);
@@ -85,7 +95,8 @@ record Sender(Fibers fibers, BlobStore store, RequestBudget budget, StoreHealth 
 
     /** Learns from a finished request, and says whether its answer was definite. */
     private boolean note(CompletableFuture<?> finished) {
-        BlobException failure = finished.isCompletedExceptionally() && finished.exceptionNow() instanceof BlobException e ? e : null;
+        BlobException failure =
+                finished.isCompletedExceptionally() && finished.exceptionNow() instanceof BlobException e ? e : null;
         boolean definite = failure == null || isDefinite(failure);
         boolean throttled = failure != null && failure.kind() == BlobException.Kind.THROTTLED;
         if (throttled) budget.onThrottled();

@@ -51,7 +51,9 @@ public final class BucketCatalog {
         this.bucket = bucket;
         this.readAsked = new Signal(fibers);
         this.provenAt = Moment.now(fibers);
-        this.current = readOrCreate(bucket.requests(Priority.URGENT, () -> true), fibers.random()).value().catalog();
+        this.current = readOrCreate(bucket.requests(Priority.URGENT, () -> true), fibers.random())
+                .value()
+                .catalog();
     }
 
     public Catalog current() {
@@ -93,7 +95,8 @@ public final class BucketCatalog {
 
     /** Applies a change exactly once. This node's changes take turns, so that they do not fight. For fibers only. */
     public CatalogObject update(UnaryOperator<Catalog> change) {
-        if (waitingChanges >= MAX_WAITING_CHANGES) throw SluiceException.rejected("too many catalog changes are waiting");
+        if (waitingChanges >= MAX_WAITING_CHANGES)
+            throw SluiceException.rejected("too many catalog changes are waiting");
         long deadline = fibers.millis() + PATIENCE_MILLIS;
         CompletableFuture<Boolean> before = lastChange;
         CompletableFuture<Boolean> mine = new CompletableFuture<>();
@@ -113,7 +116,8 @@ public final class BucketCatalog {
     /** Takes a catalog that is known to have been stored. For fibers only. */
     public void accept(Catalog stored) {
         if (!stored.clusterUuid().equals(current.clusterUuid())) {
-            throw new CorruptDataException("the catalog is of cluster " + stored.clusterUuid() + ", not " + current.clusterUuid() + "; all nodes must use one bucket");
+            throw new CorruptDataException("the catalog is of cluster " + stored.clusterUuid() + ", not "
+                    + current.clusterUuid() + "; all nodes must use one bucket");
         }
         if (stored.version() <= current.version()) return;
         current = stored;
@@ -141,7 +145,8 @@ public final class BucketCatalog {
             }
             accept(next.catalog());
             if (next.recentChanges().contains(id)) return next;
-            if (next.catalog().version() - old.version() > CatalogObject.CHANGES_KEPT) throw new CancellationException();
+            if (next.catalog().version() - old.version() > CatalogObject.CHANGES_KEPT)
+                throw new CancellationException();
         }
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version rises by one with each stored change
  * @param indices by name
- * @param deleted the shards of deleted indices whose objects are still to be removed from the bucket
+ * @param deleted the shards of deleted indices whose owner records are not yet tombstones
  */
 public record Catalog(
         String clusterUuid, long version, SortedMap<String, IndexMetadata> indices, List<ShardId> deleted) {
@@ -33,6 +33,14 @@ public record Catalog(
         SortedMap<String, IndexMetadata> next = new TreeMap<>(indices);
         next.put(index.name(), index);
         return new Catalog(clusterUuid, version, next, deleted);
+    }
+
+    public Catalog withRetired(List<ShardId> shards) {
+        return new Catalog(
+                clusterUuid,
+                version,
+                indices,
+                deleted.stream().filter(shard -> !shards.contains(shard)).toList());
     }
 
     public Catalog without(IndexMetadata index) {

@@ -17,8 +17,13 @@ public record CatalogObject(Catalog catalog, List<Long> recentChanges) {
     static final int CHANGES_KEPT = 64;
 
     CatalogObject next(Catalog changed, long changeId) {
-        List<Long> changes = Stream.concat(recentChanges.stream().skip(Math.max(0, recentChanges.size() + 1 - CHANGES_KEPT)), Stream.of(changeId)).toList();
-        return new CatalogObject(new Catalog(catalog.clusterUuid(), catalog.version() + 1, changed.indices(), changed.deleted()), changes);
+        List<Long> changes = Stream.concat(
+                        recentChanges.stream().skip(Math.max(0, recentChanges.size() + 1 - CHANGES_KEPT)),
+                        Stream.of(changeId))
+                .toList();
+        return new CatalogObject(
+                new Catalog(catalog.clusterUuid(), catalog.version() + 1, changed.indices(), changed.deleted()),
+                changes);
     }
 
     byte[] encode() {

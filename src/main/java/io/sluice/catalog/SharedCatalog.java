@@ -24,16 +24,23 @@ public final class SharedCatalog implements CatalogService {
     private final Supplier<Stream<String>> liveNodes;
     private final Retirement retirement;
 
-    public SharedCatalog(Fibers fibers, BucketCatalog stored, Transport transport, Supplier<Stream<String>> liveNodes, Retirement retirement) {
+    public SharedCatalog(
+            Fibers fibers,
+            BucketCatalog stored,
+            Transport transport,
+            Supplier<Stream<String>> liveNodes,
+            Retirement retirement) {
         this.fibers = fibers;
         this.stored = stored;
         this.transport = transport;
         this.liveNodes = liveNodes;
         this.retirement = retirement;
-        transport.register(CHANGED, (_, request) -> fibers.supply(() -> {
-            stored.accept(CatalogObject.decode(request).catalog());
-            return new byte[0];
-        }));
+        transport.register(
+                CHANGED,
+                (_, request) -> fibers.supply(() -> {
+                    stored.accept(CatalogObject.decode(request).catalog());
+                    return new byte[0];
+                }));
     }
 
     @Override
@@ -73,7 +80,8 @@ public final class SharedCatalog implements CatalogService {
     private Change apply(UnaryOperator<Catalog> change) {
         CatalogObject result = stored.update(change);
         byte[] message = result.encode();
-        CompletableFuture<Void> pushed = CompletableFuture.allOf(liveNodes.get()
+        CompletableFuture<Void> pushed = CompletableFuture.allOf(liveNodes
+                .get()
                 .map(node -> transport.call(node, CHANGED, message, PUSH_TIMEOUT))
                 .toArray(CompletableFuture<?>[]::new));
         fibers.waitFor(pushed, Fibers.FOREVER);

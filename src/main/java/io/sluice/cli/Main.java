@@ -7,6 +7,7 @@ import io.sluice.coordinator.CoordinatorCommand;
 import io.sluice.launch.DownCommand;
 import io.sluice.launch.StartCommand;
 import io.sluice.launch.UpCommand;
+import io.sluice.node.NodeCommand;
 import io.sluice.security.SecureCommand;
 import io.sluice.security.UserCommand;
 import io.sluice.store.StoreCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.ScopeType;
             UpCommand.class,
             DownCommand.class,
             StartCommand.class,
+            NodeCommand.class,
             CoordinatorCommand.class,
             SecureCommand.class,
             UserCommand.class,

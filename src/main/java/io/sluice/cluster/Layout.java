@@ -21,6 +21,11 @@ public record Layout(
         SortedMap<ShardId, Assignment> shards) {
     public static final Layout NONE = new Layout(0, 0, "", new TreeMap<>(), new TreeMap<>());
 
+    public boolean isAlive(String node) {
+        Member member = nodes.get(node);
+        return member != null && member.alive();
+    }
+
     /**
      * A node. One that is absent for a short while stays here, with its copies, as not alive.
      *

@@ -1,8 +1,10 @@
 package io.sluice.common;
 
+import java.util.regex.Pattern;
+
 /** One shard of one index. The uuid is never reused, so a recreated index shares nothing with its namesake. */
 public record ShardId(String indexUuid, int number) implements Comparable<ShardId> {
-    private static final java.util.regex.Pattern UUID_SHAPE = java.util.regex.Pattern.compile("[A-Za-z0-9_-]{1,64}");
+    private static final Pattern TEXT = Pattern.compile("[A-Za-z0-9_-]{1,64}\\.\\d{1,9}");
 
     public ShardId {
         if (number < 0) throw new IllegalArgumentException("shard number is negative: " + number);
@@ -10,11 +12,13 @@ public record ShardId(String indexUuid, int number) implements Comparable<ShardI
 
     /** The inverse of {@link #toString}. */
     public static ShardId parse(String text) {
+        if (!isValid(text)) throw new IllegalArgumentException("not a shard id: " + text);
         int dot = text.indexOf('.');
-        if (dot < 0 || !UUID_SHAPE.matcher(text.substring(0, dot)).matches()) {
-            throw new IllegalArgumentException("not a shard id: " + text);
-        }
         return new ShardId(text.substring(0, dot), Integer.parseInt(text.substring(dot + 1)));
+    }
+
+    public static boolean isValid(String text) {
+        return TEXT.matcher(text).matches();
     }
 
     public static ShardId readFrom(Decoder in) {

@@ -23,7 +23,8 @@ public final class Bundle {
     public List<StoredFile> addFiles(ShardStorage storage, List<IndexFile> files) {
         List<StoredFile> placed = new ArrayList<>();
         for (IndexFile file : files) {
-            placed.add(new StoredFile(file, key, content.add((offset, length) -> storage.read(file, offset, length), file.length())));
+            placed.add(new StoredFile(
+                    file, key, content.add((offset, length) -> storage.read(file, offset, length), file.length())));
         }
         return placed;
     }

@@ -44,10 +44,12 @@ public enum Envelope {
         }
         int version = Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]);
         if (version != VERSION) {
-            throw new CorruptDataException("the " + kind + " has format version " + version + ", and this release reads version "
-                    + VERSION + ". If a newer release wrote it, upgrade this node.");
+            throw new CorruptDataException(
+                    "the " + kind + " has format version " + version + ", and this release reads version " + VERSION
+                            + ". If a newer release wrote it, upgrade this node.");
         }
-        if (buffer.getInt(end) != checksum(bytes, end)) throw new CorruptDataException("the " + kind + " fails its checksum");
+        if (buffer.getInt(end) != checksum(bytes, end))
+            throw new CorruptDataException("the " + kind + " fails its checksum");
         return new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES);
     }
 

@@ -27,14 +27,27 @@ public record Head(String writer, long counter, boolean sealed, long logStart, l
      * @param merges merged segments that a later checkpoint will use, each as its files in one object
      */
     public record Entry(
-            ShardId shard, Pointer checkpoint, boolean released, boolean settled, List<String> copies, List<String> leaving, List<List<StoredFile>> merges) {
+            ShardId shard,
+            Pointer checkpoint,
+            boolean released,
+            boolean settled,
+            List<String> copies,
+            List<String> leaving,
+            List<List<StoredFile>> merges) {
 
         public long term() {
             return checkpoint.id().term();
         }
 
         private static Entry readFrom(Decoder in) {
-            return new Entry(ShardId.readFrom(in), Pointer.readFrom(in), in.flag(), in.flag(), in.strings(), in.strings(), in.list(StoredFile::readAll));
+            return new Entry(
+                    ShardId.readFrom(in),
+                    Pointer.readFrom(in),
+                    in.flag(),
+                    in.flag(),
+                    in.strings(),
+                    in.strings(),
+                    in.list(StoredFile::readAll));
         }
 
         private void writeTo(Encoder out) {
@@ -70,7 +83,12 @@ public record Head(String writer, long counter, boolean sealed, long logStart, l
     }
 
     public byte[] encode() {
-        return Envelope.HEAD.wrap(out -> out.string(writer).number(counter).flag(sealed).number(logStart).number(logEnd + 1).list(entries, Entry::writeTo));
+        return Envelope.HEAD.wrap(out -> out.string(writer)
+                .number(counter)
+                .flag(sealed)
+                .number(logStart)
+                .number(logEnd + 1)
+                .list(entries, Entry::writeTo));
     }
 
     public static Head decode(byte[] bytes) {

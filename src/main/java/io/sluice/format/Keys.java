@@ -3,10 +3,9 @@ package io.sluice.format;
 import io.sluice.common.ShardId;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
-
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The names of objects in the bucket. No text from a user is part of any. */
 public final class Keys {
@@ -15,7 +14,8 @@ public final class Keys {
     public static final String SHARDS = "shards/";
 
     private static final Pattern OF_WRITER = Pattern.compile("writers/([^/]+)/(?:head|(log|packs)/(\\d{1,18}))");
-    private static final Pattern OF_SHARD = Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/segments/(\\d{1,18})-\\d+");
+    private static final Pattern OF_SHARD =
+            Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/segments/(\\d{1,18})-\\d+");
 
     private Keys() {}
 
@@ -63,7 +63,8 @@ public final class Keys {
         Matcher match = OF_WRITER.matcher(key);
         if (!match.matches()) return null;
         if (match.group(2) == null) return new WriterKey(match.group(1), Kind.HEAD, 0);
-        return new WriterKey(match.group(1), match.group(2).equals("log") ? Kind.LOG : Kind.PACK, Long.parseLong(match.group(3)));
+        return new WriterKey(
+                match.group(1), match.group(2).equals("log") ? Kind.LOG : Kind.PACK, Long.parseLong(match.group(3)));
     }
 
     public static @Nullable SegmentKey parseSegmentKey(String key) {

@@ -8,10 +8,17 @@ import java.util.List;
 
 /** A checkpoint's content: a {@link Snapshot} with the place of every file. It counts only once a head names it. */
 public record Manifest(
-        ShardId shard, CheckpointId id, List<StoredFile> files, byte[] readerState, byte[] writerState, long maxSeqNo, long mappingVersion) {
+        ShardId shard,
+        CheckpointId id,
+        List<StoredFile> files,
+        byte[] readerState,
+        byte[] writerState,
+        long maxSeqNo,
+        long mappingVersion) {
 
     public Snapshot snapshot() {
-        return new Snapshot(files.stream().map(StoredFile::file).toList(), readerState, writerState, maxSeqNo, mappingVersion);
+        return new Snapshot(
+                files.stream().map(StoredFile::file).toList(), readerState, writerState, maxSeqNo, mappingVersion);
     }
 
     public long sizeBytes() {
@@ -29,6 +36,13 @@ public record Manifest(
 
     public static Manifest decode(byte[] bytes) {
         Decoder in = Envelope.MANIFEST.unwrap(bytes);
-        return new Manifest(ShardId.readFrom(in), CheckpointId.readFrom(in), StoredFile.readAll(in), in.bytes(), in.bytes(), in.number() - 1, in.number());
+        return new Manifest(
+                ShardId.readFrom(in),
+                CheckpointId.readFrom(in),
+                StoredFile.readAll(in),
+                in.bytes(),
+                in.bytes(),
+                in.number() - 1,
+                in.number());
     }
 }

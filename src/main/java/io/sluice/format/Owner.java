@@ -19,7 +19,8 @@ public record Owner(long term, String writer, Base base) {
      * @param log the slots to replay on top of the checkpoint, or null after a release
      * @param copies as in that checkpoint's head entry, and so is {@code leaving}
      */
-    public record Base(@Nullable Pointer checkpoint, @Nullable LogRange log, List<String> copies, List<String> leaving) {
+    public record Base(
+            @Nullable Pointer checkpoint, @Nullable LogRange log, List<String> copies, List<String> leaving) {
         public static final Base EMPTY = new Base(null, null, List.of(), List.of());
 
         public static Base of(Head.Entry entry, @Nullable LogRange log) {
@@ -38,14 +39,22 @@ public record Owner(long term, String writer, Base base) {
         return Envelope.OWNER.wrap(out -> out.number(term)
                 .string(writer)
                 .optional(base.checkpoint, Pointer::writeTo)
-                .optional(base.log, (log, _) -> out.string(log.writer).number(log.from).number(log.to))
+                .optional(
+                        base.log,
+                        (log, _) -> out.string(log.writer).number(log.from).number(log.to))
                 .strings(base.copies)
                 .strings(base.leaving));
     }
 
     public static Owner decode(byte[] bytes) {
         Decoder in = Envelope.OWNER.unwrap(bytes);
-        return new Owner(in.number(), in.string(), new Base(
-                in.optional(Pointer::readFrom), in.optional(_ -> new LogRange(in.string(), in.number(), in.number())), in.strings(), in.strings()));
+        return new Owner(
+                in.number(),
+                in.string(),
+                new Base(
+                        in.optional(Pointer::readFrom),
+                        in.optional(_ -> new LogRange(in.string(), in.number(), in.number())),
+                        in.strings(),
+                        in.strings()));
     }
 }

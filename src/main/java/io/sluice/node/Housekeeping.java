@@ -51,7 +51,9 @@ record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalo
     private boolean isSpare(ShardId shard) {
         Layout.Assignment assignment = node.assignment(shard);
         if (assignment == null) return !inCatalog(shard);
-        return assignment.primary() != null && assignment.loading().isEmpty() && !assignment.copies().contains(node.name());
+        return assignment.primary() != null
+                && assignment.loading().isEmpty()
+                && !assignment.copies().contains(node.name());
     }
 
     private boolean inCatalog(ShardId shard) {

@@ -12,17 +12,17 @@ import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
+import io.sluice.write.Primaries;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.write.Primaries;
 
 /** Gives replication its Lucene shards. */
 final class LuceneHost implements ShardHost {
@@ -35,7 +35,12 @@ final class LuceneHost implements ShardHost {
     private final Consumer<ShardId> onDamage;
     private final Map<ShardId, LuceneStorage> opened = new ConcurrentHashMap<>();
 
-    LuceneHost(ShardDisk disk, IndexResources resources, CatalogService catalog, Primaries primaries, Consumer<ShardId> onDamage) {
+    LuceneHost(
+            ShardDisk disk,
+            IndexResources resources,
+            CatalogService catalog,
+            Primaries primaries,
+            Consumer<ShardId> onDamage) {
         this.disk = disk;
         this.resources = resources;
         this.catalog = catalog;
@@ -64,7 +69,8 @@ final class LuceneHost implements ShardHost {
     }
 
     @Override
-    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link) throws IOException {
+    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
+            throws IOException {
         // The log may use fields that are newer than the base's mapping.
         if (records.isEmpty()) requireMapping(shard, base == null ? 0 : base.mappingVersion());
         else refreshCatalog(shard);
@@ -79,9 +85,13 @@ final class LuceneHost implements ShardHost {
 
     /** Neither a silent store nor a deleted index is this disk's fault, so they cancel the step and do not fail it. */
     private void refreshCatalog(ShardId shard) {
-        Catalog latest = catalog.refresh().exceptionally(failure -> {
-                    throw new CancellationException(Failures.unwrap(failure).getMessage());
-                }).join();
-        if (latest.byUuid(shard.indexUuid()) == null) throw new CancellationException("the index of " + shard + " is deleted");
+        Catalog latest;
+        try {
+            latest = catalog.refresh().join();
+        } catch (CompletionException e) {
+            throw new CancellationException(Failures.unwrap(e).getMessage());
+        }
+        if (latest.byUuid(shard.indexUuid()) == null)
+            throw new CancellationException("the index of " + shard + " is deleted");
     }
 }

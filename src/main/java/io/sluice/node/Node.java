@@ -1,8 +1,11 @@
 package io.sluice.node;
 
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.ConditionalWriteCheck;
 import io.sluice.blob.Priority;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.S3Settings;
 import io.sluice.catalog.BucketCatalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.SharedCatalog;
@@ -14,13 +17,26 @@ import io.sluice.common.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.IndexWarmUp;
 import io.sluice.index.LocalCopies;
+import io.sluice.mapping.Schemas;
+import io.sluice.metrics.Metrics;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Retirement;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestServer;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.AdminEndpoints;
+import io.sluice.rest.document.DocumentEndpoints;
+import io.sluice.rest.search.SearchEndpoints;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
+import io.sluice.search.SearchService;
+import io.sluice.security.Security;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.TcpTransport;
+import io.sluice.write.Primaries;
+import io.sluice.write.WriteRouter;
+import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,23 +44,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
-import io.sluice.mapping.Schemas;
-import io.sluice.metrics.Metrics;
-import io.sluice.rest.IndexResolver;
-import io.sluice.rest.RestServer;
-import io.sluice.rest.Route;
-import io.sluice.rest.admin.AdminEndpoints;
-import io.sluice.rest.document.DocumentEndpoints;
-import io.sluice.rest.search.SearchEndpoints;
-import io.sluice.search.SearchService;
-import io.sluice.security.Security;
-import io.sluice.write.Primaries;
-import io.sluice.write.WriteRouter;
-import io.vertx.core.Vertx;
 
 /** A running node: every part, built in the order in which they depend on each other. */
 final class Node {
@@ -64,10 +63,19 @@ final class Node {
     Node(NodeCommand options) throws IOException {
         Security security = options.security.securityToListenOn(options.bind);
         String httpUrl = (security == null ? "http://" : "https://") + options.advertisedHost() + ":" + options.port;
-        ClusterSettings settings = new ClusterSettings(options.name, options.zone, httpUrl, options.advertisedTransport(), options.coordinators, options.storeRps, options.replaceAfter, security);
+        ClusterSettings settings = new ClusterSettings(
+                options.name,
+                options.zone,
+                httpUrl,
+                options.advertisedTransport(),
+                options.coordinators,
+                options.storeRps,
+                options.replaceAfter,
+                security);
         ShardDisk disk = new ShardDisk(options.directory);
         IndexResources resources = new IndexResources();
-        CompletableFuture<Void> warm = fibers.run(() -> fibers.perform(() -> IndexWarmUp.run(disk.scratch(), resources)));
+        CompletableFuture<Void> warm =
+                fibers.run(() -> fibers.perform(() -> IndexWarmUp.run(disk.scratch(), resources)));
 
         S3Settings store = options.store.toSettings(options.name);
         Bucket bucket = new Bucket(fibers, new S3BlobStore(store), new S3BlobStore(store));
@@ -80,23 +88,30 @@ final class Node {
         cluster = new ClusterNode(settings, transport, addresses, catalog, status::current);
 
         Schemas schemas = new Schemas(catalog);
-        LuceneHost host = new LuceneHost(disk, resources, catalog, new Primaries(catalog, schemas, cluster, transport), this::onDamage);
-        NodeContext context = new NodeContext(fibers, bucket, transport, cluster, host, options.cleanupGrace.toMillis(), status::onChange);
+        LuceneHost host = new LuceneHost(
+                disk, resources, catalog, new Primaries(catalog, schemas, cluster, transport), this::onDamage);
+        NodeContext context = new NodeContext(
+                fibers, bucket, transport, cluster, host, options.cleanupGrace.toMillis(), status::onChange);
         replication = new Replication(context);
         List<Route> routes = routes(schemas);
 
         // A full disk must not keep the node from serving what it has, so a failed warm-up is only noted.
         warm.handle((_, failure) -> {
-                    if (failure != null) LOG.warn("could not warm up: {}", Failures.unwrap(failure).toString());
+                    if (failure != null)
+                        LOG.warn(
+                                "could not warm up: {}",
+                                Failures.unwrap(failure).toString());
                     return true;
-                }).join();
+                })
+                .join();
         Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
         fibers.run(replication::start).join();
         fibers.start(storedCatalog::keepFresh);
         fibers.start(() -> status.keepCurrent(replication, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
-        server = RestServer.start(vertx, new RestServer.Options(options.bind, options.port, security), routes, meters, this::isReady);
+        server = RestServer.start(
+                vertx, new RestServer.Options(options.bind, options.port, security), routes, meters, this::isReady);
         cluster.start();
         LOG.info("{} listens at {}", options.name, httpUrl);
     }
@@ -105,10 +120,14 @@ final class Node {
     void stop() {
         stopping = true;
         LOG.info("handing over");
-        cluster.leave().orTimeout(HAND_OVER_SECONDS, TimeUnit.SECONDS).handle((_, failure) -> {
-                    if (failure != null) LOG.warn("stopping before the hand-over is done; the primaries will fail over");
+        cluster.leave()
+                .orTimeout(HAND_OVER_SECONDS, TimeUnit.SECONDS)
+                .handle((_, failure) -> {
+                    if (failure != null)
+                        LOG.warn("stopping before the hand-over is done; the primaries will fail over");
                     return true;
-                }).join();
+                })
+                .join();
         server.close();
         cluster.close();
         transport.close();
@@ -126,9 +145,13 @@ final class Node {
         LocalCopies copies = new ServedCopies(fibers, replication);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport);
         IndexResolver resolver = new IndexResolver(catalog);
-        AdminEndpoints admin = new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
+        AdminEndpoints admin =
+                new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters);
-        return Stream.of(admin.routes(), new DocumentEndpoints(writes, resolver, admin.indexCreator(), schemas).routes(), new SearchEndpoints(searches, resolver).routes())
+        return Stream.of(
+                        admin.routes(),
+                        new DocumentEndpoints(writes, resolver, admin.indexCreator(), schemas).routes(),
+                        new SearchEndpoints(searches, resolver).routes())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -138,7 +161,9 @@ final class Node {
     }
 
     private Stream<String> liveNodes() {
-        return cluster.layout().nodes().values().stream().filter(Layout.Member::alive).map(Layout.Member::name);
+        return cluster.layout().nodes().values().stream()
+                .filter(Layout.Member::alive)
+                .map(Layout.Member::name);
     }
 
     private void onDamage(ShardId shard) {

@@ -1,13 +1,12 @@
 package io.sluice.node;
 
+import io.sluice.blob.s3.S3Options;
+import io.sluice.security.SecurityOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.blob.s3.S3Options;
-import io.sluice.security.SecurityOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,7 +23,10 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--bind", description = "The address to listen on.")
     String bind = "127.0.0.1";
 
-    @Option(names = "--advertise", paramLabel = "HOST[:PORT]", description = "Where other nodes reach it. Default: --bind and --transport-port.")
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST[:PORT]",
+            description = "Where other nodes reach it. Default: --bind and --transport-port.")
     @Nullable
     String advertise;
 
@@ -37,16 +39,28 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--zone", description = "Copies of a shard go to different zones.")
     String zone = "default";
 
-    @Option(names = "--coordinator", required = true, paramLabel = "HOST:PORT[,...]", description = "The coordinator's members.")
+    @Option(
+            names = "--coordinator",
+            required = true,
+            paramLabel = "HOST:PORT[,...]",
+            description = "The coordinator's members.")
     String coordinators;
 
-    @Option(names = "--store-rps", description = "The store's cap on requests a second, for the whole cluster. 0 for none.")
+    @Option(
+            names = "--store-rps",
+            description = "The store's cap on requests a second, for the whole cluster. 0 for none.")
     double storeRps = 3_000;
 
-    @Option(names = "--cleanup-grace", defaultValue = "60s", description = "How long an object stays in the bucket after its last use.")
+    @Option(
+            names = "--cleanup-grace",
+            defaultValue = "60s",
+            description = "How long an object stays in the bucket after its last use.")
     Duration cleanupGrace;
 
-    @Option(names = "--replace-after", defaultValue = "60s", description = "How long a node may be absent before its replicas are built elsewhere.")
+    @Option(
+            names = "--replace-after",
+            defaultValue = "60s",
+            description = "How long a node may be absent before its replicas are built elsewhere.")
     Duration replaceAfter;
 
     @Mixin
@@ -59,10 +73,13 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (cleanupGrace.toMillis() < 1_000) throw new IllegalArgumentException("--cleanup-grace must be at least 1s");
         if (advertise == null && java.net.InetAddress.getByName(bind).isAnyLocalAddress()) {
-            throw new IllegalArgumentException("with --bind " + bind + ", give --advertise so that other nodes can find this one");
+            throw new IllegalArgumentException(
+                    "with --bind " + bind + ", give --advertise so that other nodes can find this one");
         }
         // Large downloads keep carriers busy, and the protocol's fibers must not wait behind them on a small machine.
-        System.setProperty("jdk.virtualThreadScheduler.parallelism", String.valueOf(Runtime.getRuntime().availableProcessors() + 16));
+        System.setProperty(
+                "jdk.virtualThreadScheduler.parallelism",
+                String.valueOf(Runtime.getRuntime().availableProcessors() + 16));
         Node node = new Node(this);
         Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
         Thread.currentThread().join();
@@ -74,6 +91,8 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     String advertisedTransport() {
-        return advertise != null && !advertise.equals(advertisedHost()) ? advertise : advertisedHost() + ":" + transportPort;
+        return advertise != null && !advertise.equals(advertisedHost())
+                ? advertise
+                : advertisedHost() + ":" + transportPort;
     }
 }

@@ -2,14 +2,13 @@ package io.sluice.node;
 
 import io.sluice.common.ShardId;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
-
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import org.apache.lucene.util.IOUtils;
 
 /** A node's data folder, with a subfolder for each shard. */
@@ -35,13 +34,19 @@ final class ShardDisk {
 
     List<ShardId> stored() throws IOException {
         try (Stream<Path> folders = Files.list(shards)) {
-            return folders.map(folder -> folder.getFileName().toString()).filter(ShardId::isValid).map(ShardId::parse).sorted().toList();
+            return folders.map(folder -> folder.getFileName().toString())
+                    .filter(ShardId::isValid)
+                    .map(ShardId::parse)
+                    .sorted()
+                    .toList();
         }
     }
 
     /** Quick, so that it can be done under a lock. {@link #emptyTrash} frees the space. */
     void discard(ShardId shard) throws IOException {
-        Files.move(folder(shard), Files.createDirectories(trash).resolve(UUID.randomUUID().toString()));
+        Files.move(
+                folder(shard),
+                Files.createDirectories(trash).resolve(UUID.randomUUID().toString()));
     }
 
     void emptyTrash() throws IOException {

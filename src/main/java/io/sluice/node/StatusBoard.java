@@ -59,7 +59,14 @@ final class StatusBoard {
             urgent = false;
             DiskState now = disk;
             StoreHealth store = bucket.health();
-            current = new NodeStatus(store.failingMillis(), now.freeBytes(), now.totalBytes(), store.requestsPerSecond(), now.shards(), replication.copies(), replication.primaries());
+            current = new NodeStatus(
+                    store.failingMillis(),
+                    now.freeBytes(),
+                    now.totalBytes(),
+                    store.requestsPerSecond(),
+                    now.shards(),
+                    replication.copies(),
+                    replication.primaries());
             if (tell) tellController.run();
             fibers.sleep(MIN_GAP_MILLIS);
         }

@@ -80,13 +80,16 @@ final class PrimaryRole implements Takeover.Order {
     }
 
     NodeStatus.PrimaryStatus status() {
-        return tenure != null ? tenure.status() : new NodeStatus.PrimaryStatus(shard, state, highestTerm, CheckpointId.NONE, 0);
+        return tenure != null
+                ? tenure.status()
+                : new NodeStatus.PrimaryStatus(shard, state, highestTerm, CheckpointId.NONE, 0);
     }
 
     @Override
     public void check(long ownerTerm) {
         highestTerm = Math.max(highestTerm, ownerTerm);
-        if (order() == null || orderIsVoid()) throw new CancellationException("the order does not stand against term " + ownerTerm);
+        if (order() == null || orderIsVoid())
+            throw new CancellationException("the order does not stand against term " + ownerTerm);
     }
 
     @Override
@@ -102,22 +105,30 @@ final class PrimaryRole implements Takeover.Order {
 
     private void takeAndHold() {
         CompletableFuture<Writer> starting = node.fibers().supply(writers);
-        Takeover.Won won = takeover.claim(shard, () -> {
-            node.fibers().await(starting);
-            claimant = writers.get();
-            return claimant.id();
-        }, this);
+        Takeover.Won won = takeover.claim(
+                shard,
+                () -> {
+                    node.fibers().await(starting);
+                    claimant = writers.get();
+                    return claimant.id();
+                },
+                this);
         Owner owner = won.owner();
         highestTerm = owner.term();
         if (owner.isTombstone()) throw new CancellationException("its index is deleted");
-        LOG.info("claimed {} in term {} with {} log records to replay", shard, owner.term(), won.records().size());
+        LOG.info(
+                "claimed {} in term {} with {} log records to replay",
+                shard,
+                owner.term(),
+                won.records().size());
         Copy copy = copy();
         Manifest base = copy.prepareForPromotion(owner.base().checkpoint());
         try {
-            Objects.requireNonNull(claimant).hold(new Claim(shard, owner.term(), owner.base(), base, copy.storage(), won.records()), opened -> {
-                tenure = opened;
-                onLayout();
-            });
+            Objects.requireNonNull(claimant)
+                    .hold(new Claim(shard, owner.term(), owner.base(), base, copy.storage(), won.records()), opened -> {
+                        tenure = opened;
+                        onLayout();
+                    });
         } finally {
             tenure = null;
         }

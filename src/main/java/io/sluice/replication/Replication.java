@@ -9,15 +9,14 @@ import io.sluice.replication.follow.Follower;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.Writer;
-import io.sluice.replication.takeover.Retirement;
 import io.sluice.replication.takeover.Takeover;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One node's replication: it opens the copies and takes the primaries that the layout names. For fibers only. */
@@ -36,10 +35,15 @@ public final class Replication {
 
     public void start() {
         follower.start();
-        node.transport().register(Messages.WRITER_ID, (_, _) -> node.fibers().supply(() -> {
-            Writer running = runningWriter();
-            return new Encoder().string(running == null ? "" : running.id()).toBytes();
-        }));
+        node.transport()
+                .register(
+                        Messages.WRITER_ID,
+                        (_, _) -> node.fibers().supply(() -> {
+                            Writer running = runningWriter();
+                            return new Encoder()
+                                    .string(running == null ? "" : running.id())
+                                    .toBytes();
+                        }));
         node.cluster().onChange(_ -> node.fibers().start(this::followLayout));
         followLayout();
     }
@@ -57,9 +61,14 @@ public final class Replication {
         return roles.values().stream().map(PrimaryRole::status).toList();
     }
 
-    /** Returns once the deleted shards can never take another write. */
-    public void retire(List<ShardId> shards) {
-        new Retirement(node.fibers(), takeover).retire(shards);
+    /** Whether a copy of the shard is open or still closing. Any thread may call it. */
+    public boolean usesFolder(ShardId shard) {
+        return follower.has(shard);
+    }
+
+    /** Starts a copy again whose files went bad. It checks what is left, and serves nothing until it has caught up. */
+    public void reopen(ShardId shard) {
+        follower.reopen(shard);
     }
 
     private void followLayout() {

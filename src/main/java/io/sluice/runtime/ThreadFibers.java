@@ -1,5 +1,6 @@
 package io.sluice.runtime;
 
+import java.security.SecureRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -11,8 +12,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import java.security.SecureRandom;
 
 /** Fibers on virtual threads that hold one lock whenever they run. */
 public final class ThreadFibers implements Fibers {

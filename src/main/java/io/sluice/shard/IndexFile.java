@@ -1,10 +1,9 @@
 package io.sluice.shard;
 
-import java.util.List;
-
 import io.sluice.common.CorruptDataException;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
+import java.util.List;
 
 /** An immutable file of one shard. Its name is never used for other bytes, in any term. The checksum is CRC-32C. */
 public record IndexFile(String name, long length, int checksum) {
@@ -15,7 +14,9 @@ public record IndexFile(String name, long length, int checksum) {
         if (length < 0) throw new CorruptDataException(name + " has a negative length");
     }
 
-    public static long totalLength(List<IndexFile> files) { return files.stream().mapToLong(IndexFile::length).sum(); }
+    public static long totalLength(List<IndexFile> files) {
+        return files.stream().mapToLong(IndexFile::length).sum();
+    }
 
     public static IndexFile readFrom(Decoder in) {
         return new IndexFile(in.string(), in.number(), in.fixedInt());

@@ -62,15 +62,22 @@ public final class Janitor {
         SortedMap<String, List<String>> keysByWriter = new TreeMap<>();
         for (String key : requests.list(Keys.WRITERS)) {
             Keys.WriterKey parsed = Keys.parseWriterKey(key);
-            if (parsed != null) keysByWriter.computeIfAbsent(parsed.writer(), _ -> new ArrayList<>()).add(key);
+            if (parsed != null)
+                keysByWriter
+                        .computeIfAbsent(parsed.writer(), _ -> new ArrayList<>())
+                        .add(key);
         }
-        Set<String> notRunning = notRunning(keysByWriter.keySet().stream().filter(writer -> !finished.containsKey(writer)).toList());
+        Set<String> notRunning = notRunning(keysByWriter.keySet().stream()
+                .filter(writer -> !finished.containsKey(writer))
+                .toList());
         List<String> garbage = new ArrayList<>();
         keysByWriter.forEach((writer, keys) -> {
             if (notRunning.contains(writer)) finishIfUnneeded(writer);
             Long sealSlot = finished.get(writer);
             if (sealSlot == null) return;
-            keys.stream().filter(key -> !key.equals(Keys.head(writer)) && !key.equals(Keys.log(writer, sealSlot))).forEach(garbage::add);
+            keys.stream()
+                    .filter(key -> !key.equals(Keys.head(writer)) && !key.equals(Keys.log(writer, sealSlot)))
+                    .forEach(garbage::add);
         });
         suspects = notRunning;
         requests.delete(garbage);
@@ -78,12 +85,15 @@ public final class Janitor {
 
     private Set<String> notRunning(List<String> writers) {
         Map<String, CompletableFuture<byte[]>> asked = new HashMap<>();
-        writers.forEach(writer -> asked.computeIfAbsent(Keys.nodeOf(writer), name -> node.transport().call(name, Messages.WRITER_ID, Messages.EMPTY, Messages.TIMEOUT)));
+        writers.forEach(writer -> asked.computeIfAbsent(
+                Keys.nodeOf(writer),
+                name -> node.transport().call(name, Messages.WRITER_ID, Messages.EMPTY, Messages.TIMEOUT)));
         Set<String> dead = new HashSet<>();
         for (String writer : writers) {
             CompletableFuture<byte[]> reply = Objects.requireNonNull(asked.get(Keys.nodeOf(writer)));
             node.fibers().waitFor(reply, Fibers.FOREVER);
-            if (reply.isCompletedExceptionally() || !new Decoder(reply.join()).string().equals(writer)) dead.add(writer);
+            if (reply.isCompletedExceptionally()
+                    || !new Decoder(reply.join()).string().equals(writer)) dead.add(writer);
         }
         return dead;
     }
@@ -96,7 +106,8 @@ public final class Janitor {
             head = seals.sealHead(head);
         }
         // Judged on the sealed head, since the writer may have taken a shard just before the seal.
-        if (head.value().logEnd() != Head.LOG_OPEN || unneeded(head.value())) finished.put(writer, seals.recordLogEnd(head).logEnd());
+        if (head.value().logEnd() != Head.LOG_OPEN || unneeded(head.value()))
+            finished.put(writer, seals.recordLogEnd(head).logEnd());
     }
 
     private boolean unneeded(Head head) {
@@ -107,10 +118,15 @@ public final class Janitor {
         Map<ShardId, Boolean> deleted = new HashMap<>();
         Predicate<String> ofDeletedShard = key -> {
             Keys.SegmentKey segment = Keys.parseSegmentKey(key);
-            return segment != null && !inCatalog.test(segment.shard()) && deleted.computeIfAbsent(segment.shard(), this::isRetired);
+            return segment != null
+                    && !inCatalog.test(segment.shard())
+                    && deleted.computeIfAbsent(segment.shard(), this::isRetired);
         };
-        requests.delete(requests.list(Keys.SHARDS).stream().filter(ofDeletedShard).toList());
-        requests.unfinishedUploads().stream().filter(upload -> ofDeletedShard.test(upload.key())).forEach(requests::abort);
+        requests.delete(
+                requests.list(Keys.SHARDS).stream().filter(ofDeletedShard).toList());
+        requests.unfinishedUploads().stream()
+                .filter(upload -> ofDeletedShard.test(upload.key()))
+                .forEach(requests::abort);
     }
 
     private boolean isRetired(ShardId shard) {

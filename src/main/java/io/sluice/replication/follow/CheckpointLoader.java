@@ -88,7 +88,8 @@ final class CheckpointLoader {
         int from = slice.positionOf(pointer.manifest());
         Manifest manifest = Manifest.decode(Arrays.copyOfRange(bytes, from, from + pointer.manifestLength()));
         if (!manifest.shard().equals(shard) || !manifest.id().equals(pointer.id())) {
-            throw new CorruptDataException(pointer.manifest() + " is not the manifest of " + shard + " at " + pointer.id());
+            throw new CorruptDataException(
+                    pointer.manifest() + " is not the manifest of " + shard + " at " + pointer.id());
         }
         return manifest;
     }
@@ -104,7 +105,8 @@ final class CheckpointLoader {
         if (!missing.isEmpty()) {
             merges.handOver(missing);
             missing = downloader.missing(missing);
-            long bytes = missing.stream().mapToLong(stored -> stored.file().length()).sum();
+            long bytes =
+                    missing.stream().mapToLong(stored -> stored.file().length()).sum();
             fetchedWhenDone = downloader.bytesFetched() + bytes;
             Priority priority = urgent && bytes <= URGENT_BYTES ? Priority.URGENT : Priority.RECOVERY;
             downloader.fetch(missing, node.bucket().requests(priority, wanted));

@@ -93,9 +93,13 @@ public final class Copy {
         if (base != null) aimAt(base);
         promoting = true;
         failures = 0;
-        changes.await(() -> failures >= FAILURES_TO_REPORT || (loader != null && !goal.isAfter(appliedId())), Fibers.FOREVER);
+        changes.await(
+                () -> !open || failures >= FAILURES_TO_REPORT || (loader != null && !goal.isAfter(appliedId())),
+                Fibers.FOREVER);
         promoting = false;
-        if (loader == null || goal.isAfter(appliedId())) throw new UncheckedIOException(new IOException("cannot load " + goal + ": " + failure));
+        if (!open) throw new CancellationException("the copy was closed");
+        if (loader == null || goal.isAfter(appliedId()))
+            throw new UncheckedIOException(new IOException("cannot load " + goal + ": " + failure));
         if (appliedId().isAfter(goal)) throw new CancellationException("a later term has published");
         return applied;
     }
@@ -131,7 +135,8 @@ public final class Copy {
 
     /** Waits until no search that starts later can see an earlier checkpoint, and says whether it got there. */
     boolean awaitVisible(CheckpointId checkpoint, long millis) {
-        boolean done = changes.await(() -> !open || !checkpoint.isAfter(appliedId()) || proofs.lapsed(node.now()), millis);
+        boolean done =
+                changes.await(() -> !open || !checkpoint.isAfter(appliedId()) || proofs.lapsed(node.now()), millis);
         // A copy that is not serving is not waited for, and in return does not start to serve anything older.
         if (done) proofs.raiseFloor(checkpoint);
         return done;
@@ -139,7 +144,10 @@ public final class Copy {
 
     boolean wantsSlice(Pointer pointer) {
         CheckpointLoader current = loader;
-        return current != null && pointer.id().isAfter(appliedId()) && !current.hasSlice(pointer) && current.hasRoomForSlice();
+        return current != null
+                && pointer.id().isAfter(appliedId())
+                && !current.hasSlice(pointer)
+                && current.hasRoomForSlice();
     }
 
     boolean hasSlice(Pointer pointer) {
@@ -153,7 +161,8 @@ public final class Copy {
     CopyReport report() {
         CheckpointLoader current = loader;
         if (current == null) return new CopyReport(shard, CheckpointId.NONE, false, List.of());
-        CheckpointId oldest = applied == null ? current.loading() : current.storage().oldestInUse();
+        CheckpointId oldest =
+                applied == null ? current.loading() : current.storage().oldestInUse();
         return new CopyReport(shard, oldest, proofs.serving(), current.merges().ready());
     }
 
@@ -206,7 +215,8 @@ public final class Copy {
     private void step() {
         CheckpointLoader current = loader;
         if (current == null) {
-            current = new CheckpointLoader(node, shard, node.fibers().call(() -> node.host().open(shard)));
+            current = new CheckpointLoader(
+                    node, shard, node.fibers().call(() -> node.host().open(shard)));
             loader = current;
             changes.announce();
         }

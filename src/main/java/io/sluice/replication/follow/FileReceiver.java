@@ -61,7 +61,9 @@ final class FileReceiver implements Requests.Resumable, Closeable {
     }
 
     synchronized void requireComplete() throws IOException {
-        if (!remaining.isEmpty()) throw new IOException("the download of " + remaining.element().file().name() + " broke off");
+        if (!remaining.isEmpty())
+            throw new IOException(
+                    "the download of " + remaining.element().file().name() + " broke off");
     }
 
     /** Finishes the files that are whole, and opens the next that is not. */

@@ -70,7 +70,8 @@ public final class Follower {
             Decoder in = new Decoder(request);
             Copy copy = copies.get(ShardId.readFrom(in));
             // A copy that opens later starts from a later read of the head.
-            boolean done = copy == null || copy.awaitVisible(CheckpointId.readFrom(in), Messages.TIMEOUT.toMillis() / 2);
+            boolean done =
+                    copy == null || copy.awaitVisible(CheckpointId.readFrom(in), Messages.TIMEOUT.toMillis() / 2);
             return new Encoder().flag(done).toBytes();
         });
         node.fibers().start(this::scheduleReads);
@@ -87,6 +88,16 @@ public final class Follower {
     public @Nullable Copy copy(ShardId shard) {
         Copy copy = copies.get(shard);
         return copy != null && copy.isOpen() ? copy : null;
+    }
+
+    /** Also true of a copy that is closing. Any thread may call it. */
+    public boolean has(ShardId shard) {
+        return copies.containsKey(shard);
+    }
+
+    public void reopen(ShardId shard) {
+        Copy copy = copy(shard);
+        if (copy != null) copy.close();
     }
 
     public List<NodeStatus.CopyStatus> status() {
@@ -149,24 +160,34 @@ public final class Follower {
         List<SliceFetcher.Want> wants = new ArrayList<>();
         for (Copy copy : concerned) {
             Head.Entry entry = head.entry(copy.shard());
-            if (entry != null && copy.wantsSlice(entry.checkpoint())) wants.add(new SliceFetcher.Want(copy, entry.checkpoint()));
+            if (entry != null && copy.wantsSlice(entry.checkpoint()))
+                wants.add(new SliceFetcher.Want(copy, entry.checkpoint()));
         }
         sliceFetcher.fetch(wants);
     }
 
     private List<Copy> copiesIn(Head head) {
-        return head.entries().stream().flatMap(entry -> Stream.ofNullable(copy(entry.shard()))).toList();
+        return head.entries().stream()
+                .flatMap(entry -> Stream.ofNullable(copy(entry.shard())))
+                .toList();
     }
 
     private void scheduleReads() {
         while (true) {
             Map<String, List<Copy>> byWriter = copies.values().stream()
                     .filter(Copy::isOpen)
-                    .collect(Collectors.groupingBy(copy -> Objects.requireNonNullElse(copy.source().writer(), UNKNOWN), TreeMap::new, Collectors.toList()));
+                    .collect(Collectors.groupingBy(
+                            copy -> Objects.requireNonNullElse(copy.source().writer(), UNKNOWN),
+                            TreeMap::new,
+                            Collectors.toList()));
             long wait = 1_000;
             for (Map.Entry<String, List<Copy>> group : byWriter.entrySet()) {
                 if (reading.contains(group.getKey())) continue;
-                long dueIn = group.getValue().stream().mapToLong(copy -> copy.source().nextReadAt()).min().orElseThrow() - node.now();
+                long dueIn = group.getValue().stream()
+                                .mapToLong(copy -> copy.source().nextReadAt())
+                                .min()
+                                .orElseThrow()
+                        - node.now();
                 if (dueIn <= 0) startRead(group.getKey(), group.getValue());
                 else wait = Math.min(wait, dueIn);
             }

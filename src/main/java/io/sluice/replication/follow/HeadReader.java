@@ -34,21 +34,26 @@ final class HeadReader {
         // Taken before the read: the owner record must name the same term before it and after it.
         Map<Copy, Long> terms = new LinkedHashMap<>();
         for (Copy copy : copies) {
-            if (writer.equals(copy.source().writer())) terms.put(copy, copy.source().term());
+            if (writer.equals(copy.source().writer()))
+                terms.put(copy, copy.source().term());
         }
         Moment sentAt = Moment.now(node.fibers());
         Head head = Stored.head(requests, writer).value();
         onHead.accept(head, copies);
         List<CompletableFuture<Void>> ownerReads = new ArrayList<>();
         terms.forEach((copy, term) -> {
-            if (!proveIfHeld(head, copy, sentAt)) ownerReads.add(node.fibers().run(() -> proveByOwner(requests, head, copy, term, sentAt)));
+            if (!proveIfHeld(head, copy, sentAt))
+                ownerReads.add(node.fibers().run(() -> proveByOwner(requests, head, copy, term, sentAt)));
         });
         node.fibers().awaitAll(ownerReads);
     }
 
     void findOwners(List<Copy> copies) {
         Requests requests = requestsFor(copies);
-        node.fibers().awaitAll(copies.stream().map(copy -> node.fibers().run(() -> readOwner(requests, copy))).toList());
+        node.fibers()
+                .awaitAll(copies.stream()
+                        .map(copy -> node.fibers().run(() -> readOwner(requests, copy)))
+                        .toList());
     }
 
     /** Nobody else can claim a shard that an unsealed head holds, so that head had the latest checkpoint. */

@@ -32,12 +32,16 @@ final class MergePrefetch {
 
     private static final class Merge {
         final List<StoredFile> files;
-        @Nullable CompletableFuture<Void> fetch;
+
+        @Nullable
+        CompletableFuture<Void> fetch;
+
         boolean ready;
         boolean stopped;
 
         /** The first checkpoint whose head no longer named it. That checkpoint may well use it. */
-        @Nullable CheckpointId goneAt;
+        @Nullable
+        CheckpointId goneAt;
 
         Merge(List<StoredFile> files) {
             this.files = files;
@@ -65,7 +69,8 @@ final class MergePrefetch {
             if (merge.fetch == null) merge.fetch = node.fibers().run(() -> fetch(merge));
         }
         merges.forEach((key, merge) -> {
-            if (merge.goneAt == null && !named.contains(key)) merge.goneAt = entry.checkpoint().id();
+            if (merge.goneAt == null && !named.contains(key))
+                merge.goneAt = entry.checkpoint().id();
         });
     }
 
@@ -91,7 +96,10 @@ final class MergePrefetch {
     }
 
     List<String> ready() {
-        return merges.entrySet().stream().filter(merge -> merge.getValue().ready).map(Map.Entry::getKey).toList();
+        return merges.entrySet().stream()
+                .filter(merge -> merge.getValue().ready)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private void stop(Predicate<Merge> which) {
@@ -105,8 +113,11 @@ final class MergePrefetch {
     private void fetch(Merge merge) {
         while (!merge.stopped && !merge.ready && merge.goneAt == null) {
             try {
-                downloader.fetch(downloader.missing(merge.files), node.bucket().requests(Priority.MERGE, () -> !merge.stopped));
-                node.fibers().perform(() -> storage.warm(merge.files.stream().map(StoredFile::file).toList()));
+                downloader.fetch(
+                        downloader.missing(merge.files), node.bucket().requests(Priority.MERGE, () -> !merge.stopped));
+                node.fibers()
+                        .perform(() -> storage.warm(
+                                merge.files.stream().map(StoredFile::file).toList()));
                 merge.ready = true;
             } catch (CancellationException _) {
                 return;

@@ -24,11 +24,13 @@ final class SliceFetcher {
     void fetch(List<Want> wants) {
         for (Spans.Span<Want> span : Spans.of(wants, want -> want.pointer().slice())) {
             Extent range = span.extent();
-            BooleanSupplier wanted = () -> span.members().stream().anyMatch(want -> want.copy().hasSlice(want.pointer()));
-            CompletableFuture<byte[]> bytes = node.fibers().supply(() -> node.bucket()
-                    .requests(Priority.URGENT, wanted)
-                    .hedged(hedging)
-                    .read(range.key(), range.offset(), Math.toIntExact(range.length())));
+            BooleanSupplier wanted =
+                    () -> span.members().stream().anyMatch(want -> want.copy().hasSlice(want.pointer()));
+            CompletableFuture<byte[]> bytes = node.fibers()
+                    .supply(() -> node.bucket()
+                            .requests(Priority.URGENT, wanted)
+                            .hedged(hedging)
+                            .read(range.key(), range.offset(), Math.toIntExact(range.length())));
             span.members().forEach(want -> want.copy().addSlice(new Slice(want.pointer(), range.offset(), bytes)));
         }
     }

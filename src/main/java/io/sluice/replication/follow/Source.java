@@ -51,7 +51,9 @@ final class Source {
     /** Takes an entry of a stored head, unless a newer one came first. */
     void onEntry(Head head, Head.Entry seen) {
         onOwner(seen.term(), head.writer());
-        if (entry == null || seen.term() > entry.term() || (seen.term() == entry.term() && head.counter() > entryCounter)) {
+        if (entry == null
+                || seen.term() > entry.term()
+                || (seen.term() == entry.term() && head.counter() > entryCounter)) {
             entry = seen;
             entryCounter = head.counter();
         }
@@ -72,6 +74,7 @@ final class Source {
 
     long nextReadAt() {
         if (readSoon) return readAt + MIN_GAP_MILLIS;
-        return Math.clamp(hintedAt + HINT_OVERDUE_MILLIS, readAt + READ_WITHOUT_HINTS_MILLIS, readAt + READ_EVERY_MILLIS);
+        return Math.clamp(
+                hintedAt + HINT_OVERDUE_MILLIS, readAt + READ_WITHOUT_HINTS_MILLIS, readAt + READ_EVERY_MILLIS);
     }
 }

@@ -19,7 +19,11 @@ final class Spans {
 
     static <T> List<Span<T>> of(Collection<T> items, Function<T, Extent> extentOf) {
         List<T> sorted = new ArrayList<>(items);
-        sorted.sort(Comparator.comparing(extentOf, Comparator.comparing(Extent::key).thenComparingLong(Extent::offset).thenComparingLong(Extent::length)));
+        sorted.sort(Comparator.comparing(
+                extentOf,
+                Comparator.comparing(Extent::key)
+                        .thenComparingLong(Extent::offset)
+                        .thenComparingLong(Extent::length)));
         List<Span<T>> spans = new ArrayList<>();
         for (T item : sorted) {
             Extent next = extentOf.apply(item);

@@ -14,14 +14,17 @@ import java.util.List;
  */
 public record CopyReport(ShardId shard, CheckpointId oldestInUse, boolean serving, List<String> mergesReady) {
     public static byte[] encodeAll(List<CopyReport> reports) {
-        return new Encoder().list(reports, (report, out) -> {
+        return new Encoder()
+                .list(reports, (report, out) -> {
                     report.shard.writeTo(out);
                     report.oldestInUse.writeTo(out);
                     out.flag(report.serving).strings(report.mergesReady);
-                }).toBytes();
+                })
+                .toBytes();
     }
 
     public static List<CopyReport> decodeAll(byte[] bytes) {
-        return new Decoder(bytes).list(in -> new CopyReport(ShardId.readFrom(in), CheckpointId.readFrom(in), in.flag(), in.strings()));
+        return new Decoder(bytes)
+                .list(in -> new CopyReport(ShardId.readFrom(in), CheckpointId.readFrom(in), in.flag(), in.strings()));
     }
 }

@@ -9,10 +9,12 @@ public final class Messages {
     public static final Transport.Action HINT = new Transport.Action("replication.hint", Transport.Lane.CONTROL);
 
     /** A head that is about to be written. Its packs may be fetched, but nothing in it may be applied. */
-    public static final Transport.Action PACKS_STORED = new Transport.Action("replication.packs", Transport.Lane.CONTROL);
+    public static final Transport.Action PACKS_STORED =
+            new Transport.Action("replication.packs", Transport.Lane.CONTROL);
 
     /** A shard and a published checkpoint. The reply means that the node will never serve an earlier one. */
-    public static final Transport.Action AWAIT_VISIBLE = new Transport.Action("replication.visible", Transport.Lane.CONTROL);
+    public static final Transport.Action AWAIT_VISIBLE =
+            new Transport.Action("replication.visible", Transport.Lane.CONTROL);
 
     /** The reply is the id of the node's running writer, or empty. */
     public static final Transport.Action WRITER_ID = new Transport.Action("replication.writer", Transport.Lane.CONTROL);

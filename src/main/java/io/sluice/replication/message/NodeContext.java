@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param statusChanged asks for the node's status to be sent to the controller soon
  */
 public record NodeContext(
-        Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster, ShardHost host, long cleanupGraceMillis, Runnable statusChanged) {
+        Fibers fibers,
+        Bucket bucket,
+        Transport transport,
+        ClusterView cluster,
+        ShardHost host,
+        long cleanupGraceMillis,
+        Runnable statusChanged) {
 
     public String name() {
         return cluster.localNode();

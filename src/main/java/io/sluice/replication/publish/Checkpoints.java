@@ -35,7 +35,10 @@ final class Checkpoints {
     /** A checkpoint that is stored, or about to be, and waits for a head to name it. */
     record Staged(Manifest manifest, Pointer pointer, boolean inherited) {
         Set<String> keys() {
-            return Stream.concat(manifest.files().stream().map(StoredFile::key), Stream.of(pointer.slice().key())).collect(Collectors.toSet());
+            return Stream.concat(
+                            manifest.files().stream().map(StoredFile::key),
+                            Stream.of(pointer.slice().key()))
+                    .collect(Collectors.toSet());
         }
     }
 
@@ -53,7 +56,14 @@ final class Checkpoints {
     private boolean moving;
     private boolean moved;
 
-    Checkpoints(NodeContext node, ShardId shard, long term, ShardStorage storage, @Nullable Manifest base, Roster roster, BooleanSupplier wanted) {
+    Checkpoints(
+            NodeContext node,
+            ShardId shard,
+            long term,
+            ShardStorage storage,
+            @Nullable Manifest base,
+            Roster roster,
+            BooleanSupplier wanted) {
         this.node = node;
         this.shard = shard;
         this.term = term;
@@ -97,9 +107,19 @@ final class Checkpoints {
         long sliceStart = bundle.length();
         places.add(bundle.addFiles(storage, places.unplaced(snapshot.files())), node.now());
         merges.forgetUsed(snapshot);
-        places.keepOnly(Stream.concat(snapshot.files().stream(), merges.pending().stream().flatMap(List::stream).map(StoredFile::file)));
-        CheckpointId id = new CheckpointId(term, published == null ? 1 : published.pointer().id().number() + 1);
-        Manifest manifest = new Manifest(shard, id, places.locate(snapshot.files()), snapshot.readerState(), snapshot.writerState(), snapshot.maxSeqNo(), snapshot.mappingVersion());
+        places.keepOnly(Stream.concat(
+                snapshot.files().stream(),
+                merges.pending().stream().flatMap(List::stream).map(StoredFile::file)));
+        CheckpointId id = new CheckpointId(
+                term, published == null ? 1 : published.pointer().id().number() + 1);
+        Manifest manifest = new Manifest(
+                shard,
+                id,
+                places.locate(snapshot.files()),
+                snapshot.readerState(),
+                snapshot.writerState(),
+                snapshot.maxSeqNo(),
+                snapshot.mappingVersion());
         moved = false;
         return new Staged(manifest, bundle.addManifest(manifest, sliceStart), places.usesInheritedPack());
     }

@@ -13,4 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param manifest of the base checkpoint, whose files are in {@code storage}
  * @param records the old writer's log records to replay
  */
-public record Claim(ShardId shard, long term, Owner.Base base, @Nullable Manifest manifest, ShardStorage storage, List<byte[]> records) {}
+public record Claim(
+        ShardId shard,
+        long term,
+        Owner.Base base,
+        @Nullable Manifest manifest,
+        ShardStorage storage,
+        List<byte[]> records) {}

@@ -28,7 +28,11 @@ final class FilePlaces {
 
     /** Notes new places for those of the files that are still in use. */
     void move(List<StoredFile> files, long now) {
-        add(files.stream().filter(stored -> places.containsKey(stored.file().name())).toList(), now);
+        add(
+                files.stream()
+                        .filter(stored -> places.containsKey(stored.file().name()))
+                        .toList(),
+                now);
     }
 
     List<IndexFile> unplaced(List<IndexFile> files) {
@@ -37,13 +41,15 @@ final class FilePlaces {
 
     /** Every file must have a place. */
     List<StoredFile> locate(List<IndexFile> files) {
-        return files.stream().map(file -> {
+        return files.stream()
+                .map(file -> {
                     Place place = places.get(file.name());
                     if (place == null || !place.stored().file().equals(file)) {
                         throw new IllegalStateException(file + " is not the file that was stored under its name");
                     }
                     return place.stored();
-                }).toList();
+                })
+                .toList();
     }
 
     void keepOnly(Stream<IndexFile> files) {
@@ -52,7 +58,8 @@ final class FilePlaces {
 
     List<IndexFile> inPacksSince(long time) {
         return places.values().stream()
-                .filter(place -> place.since() <= time && Keys.isPack(place.stored().key()))
+                .filter(place ->
+                        place.since() <= time && Keys.isPack(place.stored().key()))
                 .map(place -> place.stored().file())
                 .toList();
     }

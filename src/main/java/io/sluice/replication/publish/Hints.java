@@ -46,7 +46,8 @@ final class Hints {
     private void send(Head head) {
         byte[] message = head.encode();
         for (String follower : followers()) {
-            node.transport().call(follower, Messages.HINT, message, Messages.TIMEOUT)
+            node.transport()
+                    .call(follower, Messages.HINT, message, Messages.TIMEOUT)
                     .thenAcceptAsync(reply -> onReports(follower, reply), node.fibers()::start);
         }
     }

@@ -43,7 +43,13 @@ final class MergesAhead {
     private final List<Merge> pending = new ArrayList<>();
     private int inFlight;
 
-    MergesAhead(NodeContext node, ShardStorage storage, ShardObjects objects, FilePlaces places, Roster roster, BooleanSupplier wanted) {
+    MergesAhead(
+            NodeContext node,
+            ShardStorage storage,
+            ShardObjects objects,
+            FilePlaces places,
+            Roster roster,
+            BooleanSupplier wanted) {
         this.node = node;
         this.storage = storage;
         this.objects = objects;
@@ -72,7 +78,8 @@ final class MergesAhead {
 
     /** Stops naming the merges that this snapshot uses, or that were admitted long ago and never came. */
     void forgetUsed(Snapshot snapshot) {
-        pending.removeIf(merge -> node.now() - merge.admittedAt > UNUSED_MILLIS || snapshot.files().contains(merge.files.getFirst().file()));
+        pending.removeIf(merge -> node.now() - merge.admittedAt > UNUSED_MILLIS
+                || snapshot.files().contains(merge.files.getFirst().file()));
     }
 
     List<List<StoredFile>> pending() {
@@ -89,7 +96,9 @@ final class MergesAhead {
         long deadline = start + LONGEST_WAIT_MILLIS;
         while (wanted.getAsBoolean() && node.now() < deadline) {
             List<CopyReport> healthy = roster.healthyReplicas(node.name(), node.now());
-            long ready = healthy.stream().filter(report -> report.mergesReady().contains(key)).count();
+            long ready = healthy.stream()
+                    .filter(report -> report.mergesReady().contains(key))
+                    .count();
             if (ready == healthy.size()) return;
             if (ready > 0) deadline = Math.min(deadline, node.now() + (node.now() - start) + STRAGGLER_MILLIS);
             node.fibers().sleep(POLL_MILLIS);

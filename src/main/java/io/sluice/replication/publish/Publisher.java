@@ -1,7 +1,5 @@
 package io.sluice.replication.publish;
 
-import java.util.HashMap;
-
 import io.sluice.blob.Hedging;
 import io.sluice.blob.Requests;
 import io.sluice.common.ShardId;
@@ -18,12 +16,11 @@ import io.sluice.runtime.Signal;
 import io.sluice.shard.Snapshot;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -102,13 +99,16 @@ final class Publisher {
     void publishStaged(Tenure tenure) {
         Checkpoints.Staged before = tenure.checkpoints().published();
         wake.raise();
-        BooleanSupplier done = () -> !Objects.equals(before, tenure.checkpoints().published());
+        BooleanSupplier done =
+                () -> !Objects.equals(before, tenure.checkpoints().published());
         changes.await(() -> !writer.running() || done.getAsBoolean(), Fibers.FOREVER);
         if (!done.getAsBoolean()) writer.checkRunning();
     }
 
     /** Drops a released entry from the next head. If the shard has come back since, its new entry stays. */
-    void forget(ShardId shard, long term) { forgottenTerms.put(shard, term); }
+    void forget(ShardId shard, long term) {
+        forgottenTerms.put(shard, term);
+    }
 
     void wake() {
         wake.raise();
@@ -137,13 +137,16 @@ final class Publisher {
         long sinceHead = node.now() - headAt;
         boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
         for (Tenure tenure : writer.tenures()) {
-            if (!Objects.equals(tenure.checkpoints().newest(), tenure.checkpoints().published())) return true;
+            if (!Objects.equals(
+                    tenure.checkpoints().newest(), tenure.checkpoints().published())) return true;
             Head.Entry stored = head().entry(tenure.shard(), tenure.term());
             if (stored == null || stored.released()) continue;
             if (tenure.roster().needsPublishing() || (!mayWait && tenure.differsFrom(stored))) return true;
         }
         long slotsFreed = logStart() - head().logStart();
-        return !mayWait && (!forgottenTerms.isEmpty() || slotsFreed >= (sinceHead > node.cleanupGraceMillis() ? 1 : IDLE_SLOTS));
+        return !mayWait
+                && (!forgottenTerms.isEmpty()
+                        || slotsFreed >= (sinceHead > node.cleanupGraceMillis() ? 1 : IDLE_SLOTS));
     }
 
     private void publishRound() {
@@ -167,7 +170,8 @@ final class Publisher {
         Head next = head().next(logStart(), List.copyOf(entries.values()));
         if (packsWritten > packsPublished) hints.announcePacks(next);
         Moment sentAt = Moment.now(node.fibers());
-        if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged()) instanceof Requests.Outcome.Won won)) {
+        if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged())
+                instanceof Requests.Outcome.Won won)) {
             writer.end("its head is sealed");
             return;
         }
@@ -186,10 +190,14 @@ final class Publisher {
         for (Tenure tenure : writer.tenures()) {
             Snapshot snapshot = ready.remove(tenure);
             if (snapshot == null) continue;
-            if (packs.isEmpty() || packs.getLast().length() >= PACK_BYTES) packs.add(new Bundle(Keys.pack(writer.id(), packsWritten++)));
+            if (packs.isEmpty() || packs.getLast().length() >= PACK_BYTES)
+                packs.add(new Bundle(Keys.pack(writer.id(), packsWritten++)));
             written.put(tenure, tenure.checkpoints().writeInto(packs.getLast(), snapshot));
         }
-        node.fibers().awaitAll(packs.stream().map(pack -> node.fibers().run(() -> pack.upload(packRequests))).toList());
+        node.fibers()
+                .awaitAll(packs.stream()
+                        .map(pack -> node.fibers().run(() -> pack.upload(packRequests)))
+                        .toList());
         written.forEach((tenure, staged) -> tenure.checkpoints().stage(staged));
     }
 

@@ -44,7 +44,10 @@ final class Roster {
     /** An absent node is dropped from the list, so that nobody waits for it, but its files are still kept. */
     void assign(List<String> copies, Predicate<String> alive, long now) {
         assigned = copies;
-        wanted = copies.stream().filter(node -> alive.test(node) || heardWithin(node, SILENCE_MILLIS, now)).sorted().toList();
+        wanted = copies.stream()
+                .filter(node -> alive.test(node) || heardWithin(node, SILENCE_MILLIS, now))
+                .sorted()
+                .toList();
         leavingUntil.values().removeIf(until -> until <= now);
         heard.keySet().retainAll(holders());
     }

@@ -68,7 +68,12 @@ public final class Tenure {
 
     public NodeStatus.PrimaryStatus status() {
         Checkpoints.Staged published = checkpoints.published();
-        return new NodeStatus.PrimaryStatus(shard, state, term, published == null ? CheckpointId.NONE : published.pointer().id(), checkpoints.merges().inFlight());
+        return new NodeStatus.PrimaryStatus(
+                shard,
+                state,
+                term,
+                published == null ? CheckpointId.NONE : published.pointer().id(),
+                checkpoints.merges().inFlight());
     }
 
     /** Runs the whole tenure. It returns after a release, and throws {@link CancellationException} when deposed. */
@@ -150,7 +155,8 @@ public final class Tenure {
             return refreshesDone >= round && last != null && last.manifest().maxSeqNo() >= seqNo;
         };
         changes.await(() -> over || published.getAsBoolean(), Fibers.FOREVER);
-        if (!published.getAsBoolean()) throw new DeposedException("the primary of " + shard + " changed before its refresh");
+        if (!published.getAsBoolean())
+            throw new DeposedException("the primary of " + shard + " changed before its refresh");
         node.fibers().await(visibility.everywhere());
     }
 
@@ -158,7 +164,9 @@ public final class Tenure {
     long firstSlotNeeded() {
         Checkpoints.Staged newest = checkpoints.newest();
         boolean captureIsStored = newest != null && !newest.equals(checkpoints.published());
-        WriterLog.Mark mark = capturedFrom != null && !captureIsStored ? capturedFrom : writer.log().mark(shard);
+        WriterLog.Mark mark = capturedFrom != null && !captureIsStored
+                ? capturedFrom
+                : writer.log().mark(shard);
         return mark == null ? Long.MAX_VALUE : mark.slot();
     }
 
@@ -166,13 +174,15 @@ public final class Tenure {
     void review() {
         Layout layout = node.cluster().layout();
         Layout.Assignment assignment = layout.shards().get(shard);
-        if (assignment != null) roster.assign(assignment.copies(), name -> name.equals(node.name()) || layout.isAlive(name), node.now());
+        if (assignment != null)
+            roster.assign(assignment.copies(), name -> name.equals(node.name()) || layout.isAlive(name), node.now());
         checkpoints.retention().advance(roster.oldestInUse(), node.now());
     }
 
     /** Whether a head is due although there is no new checkpoint. */
     boolean differsFrom(Head.Entry stored) {
-        return stored.settled() != checkpoints.retention().settled() || !stored.merges().equals(checkpoints.merges().pending());
+        return stored.settled() != checkpoints.retention().settled()
+                || !stored.merges().equals(checkpoints.merges().pending());
     }
 
     /** This shard's entry for the head about to be written, or null before its first checkpoint is stored. */
@@ -180,7 +190,14 @@ public final class Tenure {
         Checkpoints.Staged newest = checkpoints.newest();
         if (newest == null) return null;
         boolean released = finalCapture && !newest.equals(checkpoints.published());
-        return new Head.Entry(shard, newest.pointer(), released, checkpoints.retention().settled(), roster.propose(), roster.leaving(), released ? List.of() : checkpoints.merges().pending());
+        return new Head.Entry(
+                shard,
+                newest.pointer(),
+                released,
+                checkpoints.retention().settled(),
+                roster.propose(),
+                roster.leaving(),
+                released ? List.of() : checkpoints.merges().pending());
     }
 
     /** A head with this entry is known to be stored. */

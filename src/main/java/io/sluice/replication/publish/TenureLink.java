@@ -13,12 +13,14 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
     @Override
     public void admit() {
         if (writer.log().full()) {
-            throw SluiceException.rejected("the blob store is not keeping up with this node's log; retry with back-off");
+            throw SluiceException.rejected(
+                    "the blob store is not keeping up with this node's log; retry with back-off");
         }
         long stalled = tenure.publishingMillis();
         if (stalled > Freshness.LIMIT_MILLIS) {
             throw SluiceException.rejected("shard " + tenure.shard() + " has not been able to publish for " + stalled
-                    + " ms (limit " + Freshness.LIMIT_MILLIS + " ms), so new writes could not be searched; retry with back-off");
+                    + " ms (limit " + Freshness.LIMIT_MILLIS
+                    + " ms), so new writes could not be searched; retry with back-off");
         }
     }
 

@@ -49,7 +49,8 @@ final class Visibility {
 
     private void awaitCopy(String copy, byte[] request, long deadline) {
         while (node.now() < deadline && roster.mayServe(copy, node.now())) {
-            CompletableFuture<byte[]> reply = node.transport().call(copy, Messages.AWAIT_VISIBLE, request, Messages.TIMEOUT);
+            CompletableFuture<byte[]> reply =
+                    node.transport().call(copy, Messages.AWAIT_VISIBLE, request, Messages.TIMEOUT);
             if (!node.fibers().waitFor(reply, deadline - node.now())) return;
             if (reply.isCompletedExceptionally()) node.fibers().sleep(RETRY_MILLIS);
             else if (new Decoder(reply.join()).flag()) return;

@@ -64,8 +64,11 @@ public final class Writer {
     /** Creates the head first: whoever finds this writer in an owner record must have something to seal. */
     public static Writer create(NodeContext node, Listener listener) {
         Head head = Head.empty(Keys.newWriterId(node.name(), node.fibers().random()));
-        Requests.Outcome outcome = node.bucket().requests(Priority.URGENT, () -> true).write(Keys.head(head.writer()), head.encode(), BlobStore.Condition.ABSENT);
-        if (!(outcome instanceof Requests.Outcome.Won won)) throw new CancellationException("the new head was sealed at once");
+        Requests.Outcome outcome = node.bucket()
+                .requests(Priority.URGENT, () -> true)
+                .write(Keys.head(head.writer()), head.encode(), BlobStore.Condition.ABSENT);
+        if (!(outcome instanceof Requests.Outcome.Won won))
+            throw new CancellationException("the new head was sealed at once");
         Writer writer = new Writer(node, new Stored<>(head, won.etag()), listener);
         writer.startFiber(writer.log::run);
         writer.startFiber(writer.publisher::run);
@@ -100,7 +103,14 @@ public final class Writer {
         Primary primary = null;
         try {
             Snapshot base = claim.manifest() == null ? null : claim.manifest().snapshot();
-            primary = node.fibers().call(() -> node.host().promote(shard, claim.term(), base, claim.records(), new TenureLink(node.fibers(), this, tenure)));
+            primary = node.fibers()
+                    .call(() -> node.host()
+                            .promote(
+                                    shard,
+                                    claim.term(),
+                                    base,
+                                    claim.records(),
+                                    new TenureLink(node.fibers(), this, tenure)));
             claim.records().clear();
             tenure.run(primary);
             cleanup.onReleased(tenure);

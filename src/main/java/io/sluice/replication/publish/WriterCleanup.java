@@ -39,7 +39,8 @@ final class WriterCleanup {
     }
 
     void onReleased(Tenure tenure) {
-        released.add(new Released(tenure.shard(), tenure.term(), tenure.checkpoints().retention().oldestPack()));
+        released.add(new Released(
+                tenure.shard(), tenure.term(), tenure.checkpoints().retention().oldestPack()));
     }
 
     void run() {
@@ -65,15 +66,19 @@ final class WriterCleanup {
         sweptInRound.keySet().retainAll(writer.tenures());
         List<Tenure> due = writer.tenures().stream()
                 .filter(tenure -> tenure.checkpoints().retention().pastEarlierTerms())
-                .filter(tenure -> round - sweptInRound.getOrDefault(tenure, round - ROUNDS_PER_SWEEP) >= ROUNDS_PER_SWEEP)
+                .filter(tenure ->
+                        round - sweptInRound.getOrDefault(tenure, round - ROUNDS_PER_SWEEP) >= ROUNDS_PER_SWEEP)
                 .toList();
         if (due.isEmpty()) return;
         List<BlobStore.Upload> uploads = requests.unfinishedUploads();
         for (Tenure tenure : due) {
             sweptInRound.put(tenure, round);
-            requests.list(Keys.segments(tenure.shard())).stream().filter(key -> mayJudge(tenure, key)).forEach(tenure.checkpoints().retention()::onFound);
+            requests.list(Keys.segments(tenure.shard())).stream()
+                    .filter(key -> mayJudge(tenure, key))
+                    .forEach(tenure.checkpoints().retention()::onFound);
             for (BlobStore.Upload upload : uploads) {
-                if (mayJudge(tenure, upload.key()) && !tenure.checkpoints().isUploading(upload.key())) requests.abort(upload);
+                if (mayJudge(tenure, upload.key()) && !tenure.checkpoints().isUploading(upload.key()))
+                    requests.abort(upload);
             }
         }
     }
@@ -109,7 +114,9 @@ final class WriterCleanup {
 
     private long oldestPack() {
         return LongStream.concat(
-                        writer.tenures().stream().mapToLong(tenure -> tenure.checkpoints().retention().oldestPack()),
+                        writer.tenures().stream()
+                                .mapToLong(tenure ->
+                                        tenure.checkpoints().retention().oldestPack()),
                         released.stream().mapToLong(Released::oldestPack))
                 .reduce(writer.publisher().packsPublished(), Math::min);
     }

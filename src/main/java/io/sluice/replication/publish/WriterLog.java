@@ -136,7 +136,8 @@ final class WriterLog {
             }
             uploading.add(slot);
             node.fibers().start(() -> upload(slot));
-            node.fibers().sleep(Math.round(INTERVAL_MILLIS * node.bucket().budget().logStretch()));
+            node.fibers()
+                    .sleep(Math.round(INTERVAL_MILLIS * node.bucket().budget().logStretch()));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.replication.takeover;
 
+import io.sluice.blob.Bucket;
 import io.sluice.common.ShardId;
 import io.sluice.format.Owner;
 import io.sluice.runtime.Fibers;
@@ -10,9 +11,9 @@ public final class Retirement {
     private final Fibers fibers;
     private final Takeover takeover;
 
-    public Retirement(Fibers fibers, Takeover takeover) {
+    public Retirement(Fibers fibers, Bucket bucket) {
         this.fibers = fibers;
-        this.takeover = takeover;
+        this.takeover = new Takeover(fibers, bucket);
     }
 
     /** The shards are out of the catalog, so their primaries are releasing them, which spares their writers a seal. */
@@ -32,6 +33,8 @@ public final class Retirement {
                 fibers.sleep(Math.min(4 * millis, 20L * shards.size()));
             }
         };
-        fibers.awaitAll(shards.stream().map(shard -> fibers.supply(() -> takeover.claim(shard, () -> Owner.TOMBSTONE, order))).toList());
+        fibers.awaitAll(shards.stream()
+                .map(shard -> fibers.supply(() -> takeover.claim(shard, () -> Owner.TOMBSTONE, order)))
+                .toList());
     }
 }

@@ -43,7 +43,8 @@ public final class Seals {
     /** Notes in the head where the log's seal is. Once slots are deleted, looking for it would find a gap first. */
     public Head recordLogEnd(Stored<Head> sealed) {
         Stored<Head> head = sealed;
-        while (head.value().logEnd() == Head.LOG_OPEN) head = replace(head, head.value().seal(sealLog(head.value()).range().to()));
+        while (head.value().logEnd() == Head.LOG_OPEN)
+            head = replace(head, head.value().seal(sealLog(head.value()).range().to()));
         return head.value();
     }
 
@@ -55,7 +56,8 @@ public final class Seals {
             for (CompletableFuture<Optional<LogSlot>> read : readAhead(head.writer(), slot, slot + window)) {
                 long number = slot++;
                 LogSlot content = fibers.await(read).orElseGet(() -> trySeal(head.writer(), number));
-                if (content.seal()) return new SealedLog(new Owner.LogRange(head.writer(), head.logStart(), number), items);
+                if (content.seal())
+                    return new SealedLog(new Owner.LogRange(head.writer(), head.logStart(), number), items);
                 items.addAll(content.items());
             }
         }
@@ -65,8 +67,12 @@ public final class Seals {
     List<LogSlot.Item> read(Owner.LogRange range) {
         List<LogSlot.Item> items = new ArrayList<>();
         for (long from = range.from(); from < range.to(); from += WINDOW) {
-            for (CompletableFuture<Optional<LogSlot>> read : readAhead(range.writer(), from, Math.min(range.to(), from + WINDOW))) {
-                items.addAll(fibers.await(read).filter(slot -> !slot.seal()).orElseThrow(() -> new CancellationException("the log of " + range.writer() + " is gone")).items());
+            for (CompletableFuture<Optional<LogSlot>> read :
+                    readAhead(range.writer(), from, Math.min(range.to(), from + WINDOW))) {
+                items.addAll(fibers.await(read)
+                        .filter(slot -> !slot.seal())
+                        .orElseThrow(() -> new CancellationException("the log of " + range.writer() + " is gone"))
+                        .items());
             }
         }
         return items;
@@ -74,7 +80,8 @@ public final class Seals {
 
     private List<CompletableFuture<Optional<LogSlot>>> readAhead(String writer, long from, long to) {
         return LongStream.range(from, to)
-                .mapToObj(slot -> fibers.supply(() -> Optional.ofNullable(requests.get(Keys.log(writer, slot))).map(blob -> LogSlot.decode(blob.bytes()))))
+                .mapToObj(slot -> fibers.supply(() -> Optional.ofNullable(requests.get(Keys.log(writer, slot)))
+                        .map(blob -> LogSlot.decode(blob.bytes()))))
                 .toList();
     }
 

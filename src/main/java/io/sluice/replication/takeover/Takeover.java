@@ -67,9 +67,13 @@ public final class Takeover {
             order.check(present == null ? 0 : present.value().term());
             if (present != null && present.value().isTombstone()) return new Won(present.value(), List.of());
             long term = present == null ? 1 : present.value().term() + 1;
-            Ending ending = present == null ? new Ending(Owner.Base.EMPTY, List.of()) : endTerm(shard, present.value(), order);
+            Ending ending =
+                    present == null ? new Ending(Owner.Base.EMPTY, List.of()) : endTerm(shard, present.value(), order);
             Owner next = new Owner(term, writer.get(), ending.base());
-            switch (requests.write(Keys.owner(shard), next.encode(), present == null ? BlobStore.Condition.ABSENT : present.unchanged())) {
+            switch (requests.write(
+                    Keys.owner(shard),
+                    next.encode(),
+                    present == null ? BlobStore.Condition.ABSENT : present.unchanged())) {
                 case Requests.Outcome.Won _ -> {
                     return new Won(next, recordsOf(shard, ending));
                 }
@@ -102,19 +106,22 @@ public final class Takeover {
             return new Ending(owner.base(), inherited == null ? List.of() : seals.read(inherited));
         }
         if (entry.released()) return new Ending(Owner.Base.of(entry, null), List.of());
-        return new Ending(Owner.Base.of(entry, deposed.log().range()), deposed.log().items());
+        return new Ending(
+                Owner.Base.of(entry, deposed.log().range()), deposed.log().items());
     }
 
     /** {@code seen} is null only while another shard's takeover is deposing the writer. */
     private Deposed depose(String writer, @Nullable Stored<Head> seen) {
-        CompletableFuture<Deposed> shared = deposing.computeIfAbsent(writer, _ -> fibers.supply(() -> {
-            try {
-                Head head = seals.sealHead(Objects.requireNonNull(seen)).value();
-                return new Deposed(head, seals.sealLog(head));
-            } finally {
-                deposing.remove(writer);
-            }
-        }));
+        CompletableFuture<Deposed> shared = deposing.computeIfAbsent(
+                writer,
+                _ -> fibers.supply(() -> {
+                    try {
+                        Head head = seals.sealHead(Objects.requireNonNull(seen)).value();
+                        return new Deposed(head, seals.sealLog(head));
+                    } finally {
+                        deposing.remove(writer);
+                    }
+                }));
         return fibers.await(shared);
     }
 
@@ -122,7 +129,9 @@ public final class Takeover {
     private static List<byte[]> recordsOf(ShardId shard, Ending ending) {
         Pointer checkpoint = ending.base().checkpoint();
         return ending.log().stream()
-                .filter(item -> item.shard().equals(shard) && checkpoint != null && item.term() == checkpoint.id().term())
+                .filter(item -> item.shard().equals(shard)
+                        && checkpoint != null
+                        && item.term() == checkpoint.id().term())
                 .map(LogSlot.Item::payload)
                 .collect(Collectors.toCollection(ArrayList::new));
     }
