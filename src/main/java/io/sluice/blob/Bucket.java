@@ -5,13 +5,18 @@ import java.util.function.BooleanSupplier;
 
 /** One node's way into the bucket. Urgent and bulk requests use separate clients, so they share no connections. */
 public final class Bucket {
+    /** Parts are large because requests are scarce, and S3 takes no more than 10,000 of them. */
+    public static final long PART_BYTES = 64L << 20;
+
     private final Fibers fibers;
+    private final long partBytes;
     private final BlobStore urgent;
     private final BlobStore bulk;
     private final RequestBudget budget;
     private final StoreHealth health;
 
-    public Bucket(Fibers fibers, BlobStore urgent, BlobStore bulk) {
+    public Bucket(Fibers fibers, BlobStore urgent, BlobStore bulk, long partBytes) {
+        this.partBytes = partBytes;
         this.fibers = fibers;
         this.urgent = urgent;
         this.bulk = bulk;
@@ -22,7 +27,7 @@ public final class Bucket {
     /** Requests that are retried for as long as {@code wanted} holds, and then throw {@link CancellationException}. */
     public Requests requests(Priority priority, BooleanSupplier wanted) {
         BlobStore store = priority == Priority.URGENT ? urgent : bulk;
-        return new Requests(fibers, new Sender(fibers, store, budget, health, priority, wanted), null);
+        return new Requests(fibers, new Sender(fibers, store, budget, health, priority, wanted), partBytes, null);
     }
 
     public RequestBudget budget() {

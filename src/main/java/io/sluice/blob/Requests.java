@@ -14,16 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Store operations that end with a definite outcome, however many tries that takes. For fibers only. */
 public final class Requests {
-    /** Parts are large because requests are scarce, and S3 takes no more than 10,000 of them. */
-    private static final long PART_BYTES = 64L << 20;
 
     private static final int KEYS_PER_DELETE = 1_000;
 
     private final Fibers fibers;
     private final Sender sender;
+    private final long partBytes;
     private final @Nullable Hedging hedging;
 
-    Requests(Fibers fibers, Sender sender, @Nullable Hedging hedging) {
+    Requests(Fibers fibers, Sender sender, long partBytes, @Nullable Hedging hedging) {
+        this.partBytes = partBytes;
         this.fibers = fibers;
         this.sender = sender;
         this.hedging = hedging;
@@ -31,7 +31,7 @@ public final class Requests {
 
     /** The same, with slow requests sent twice. Only for urgent requests. */
     public Requests hedged(Hedging policy) {
-        return new Requests(fibers, sender, policy);
+        return new Requests(fibers, sender, partBytes, policy);
     }
 
     public @Nullable Blob get(String key) {
@@ -63,7 +63,7 @@ public final class Requests {
 
     /** Stores an object under a key that nobody else writes. A large one goes in parts, each retried alone. */
     public void put(String key, Concatenation content) {
-        if (content.length() <= PART_BYTES) {
+        if (content.length() <= partBytes) {
             sender.send(content.length(), hedging, store -> store.put(key, content, Condition.NONE));
             return;
         }
@@ -74,8 +74,8 @@ public final class Requests {
     private boolean putInParts(String key, Concatenation content) {
         Upload upload = new Upload(key, sender.send(0, null, store -> store.startUpload(key)));
         List<CompletableFuture<String>> parts = new ArrayList<>();
-        for (long offset = 0; offset < content.length(); offset += PART_BYTES) {
-            Body part = content.range(offset, Math.min(PART_BYTES, content.length() - offset));
+        for (long offset = 0; offset < content.length(); offset += partBytes) {
+            Body part = content.range(offset, Math.min(partBytes, content.length() - offset));
             int number = parts.size() + 1;
             parts.add(fibers.supply(
                     () -> sender.send(part.length(), null, store -> store.uploadPart(upload, number, part))));

@@ -78,7 +78,7 @@ final class Node {
                 fibers.run(() -> fibers.perform(() -> IndexWarmUp.run(disk.scratch(), resources)));
 
         S3Settings store = options.store.toSettings(options.name);
-        Bucket bucket = new Bucket(fibers, new S3BlobStore(store), new S3BlobStore(store));
+        Bucket bucket = new Bucket(fibers, new S3BlobStore(store), new S3BlobStore(store), Bucket.PART_BYTES);
         BucketCatalog storedCatalog = fibers.supply(() -> openBucket(bucket)).join();
 
         AddressBook addresses = new AddressBook();
@@ -91,7 +91,14 @@ final class Node {
         LuceneHost host = new LuceneHost(
                 disk, resources, catalog, new Primaries(catalog, schemas, cluster, transport), this::onDamage);
         NodeContext context = new NodeContext(
-                fibers, bucket, transport, cluster, host, options.cleanupGrace.toMillis(), status::onChange);
+                fibers,
+                bucket,
+                transport,
+                cluster,
+                host,
+                options.cleanupGrace.toMillis(),
+                NodeContext.PACK_BYTES,
+                status::onChange);
         replication = new Replication(context);
         List<Route> routes = routes(schemas);
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What every part of replication needs from its node.
  *
  * @param cleanupGraceMillis how long an object stays after its last use. Other cleanup periods are multiples of it.
+ * @param packBytes how large a pack may grow, which also sets what is too large to ride in one
  * @param statusChanged asks for the node's status to be sent to the controller soon
  */
 public record NodeContext(
@@ -22,7 +23,11 @@ public record NodeContext(
         ClusterView cluster,
         ShardHost host,
         long cleanupGraceMillis,
+        long packBytes,
         Runnable statusChanged) {
+
+    /** One request moves this much in about 45 ms. More is quicker as several packs side by side. */
+    public static final long PACK_BYTES = 4L << 20;
 
     public String name() {
         return cluster.localNode();

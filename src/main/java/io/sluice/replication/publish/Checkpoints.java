@@ -29,9 +29,6 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
-    /** More new bytes than this go into an object of their own, so that they delay no other shard. */
-    private static final long MAX_PACKED_BYTES = 8L << 20;
-
     /** A checkpoint that is stored, or about to be, and waits for a head to name it. */
     record Staged(Manifest manifest, Pointer pointer, boolean inherited) {
         Set<String> keys() {
@@ -95,10 +92,10 @@ final class Checkpoints {
         return staged != null ? staged : published;
     }
 
-    /** Stores the snapshot's new files at once if they are too large for a pack. */
+    /** Stores the snapshot's new files at once if they are too large for a pack, where they would delay others. */
     void storeLargeFiles(Snapshot snapshot) {
         List<IndexFile> fresh = places.unplaced(snapshot.files());
-        if (IndexFile.totalLength(fresh) <= MAX_PACKED_BYTES) return;
+        if (IndexFile.totalLength(fresh) <= 2 * node.packBytes()) return;
         places.add(objects.store(Priority.URGENT, bundle -> bundle.addFiles(storage, fresh)), node.now());
     }
 

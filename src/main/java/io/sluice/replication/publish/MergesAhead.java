@@ -13,8 +13,6 @@ import java.util.function.BooleanSupplier;
 
 /** Holds a shard's large merges back until its replicas have them, while refreshes go on with the old segments (L1). */
 final class MergesAhead {
-    /** A smaller merge rides in a pack, where it costs no request of its own. */
-    private static final long SMALL_BYTES = 4L << 20;
 
     private static final long POLL_MILLIS = 250;
     private static final long STRAGGLER_MILLIS = 60_000;
@@ -58,8 +56,9 @@ final class MergesAhead {
         this.wanted = wanted;
     }
 
-    static boolean isSmall(List<IndexFile> segment) {
-        return IndexFile.totalLength(segment) <= SMALL_BYTES;
+    /** A small merge rides in a pack, where it costs no request of its own. Any thread may call it. */
+    boolean isSmall(List<IndexFile> segment) {
+        return IndexFile.totalLength(segment) <= node.packBytes();
     }
 
     /** Returns when the segment may enter a snapshot. */

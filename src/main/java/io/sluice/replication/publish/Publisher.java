@@ -30,8 +30,6 @@ import java.util.function.BooleanSupplier;
  * replaces the head on the condition that nobody has sealed it.
  */
 final class Publisher {
-    /** One request moves this much in about 45 ms. More than this is quicker as several packs side by side. */
-    private static final long PACK_BYTES = 4L << 20;
 
     /** How long shards that are ready wait for one that began to flush with them. After that it joins a later pack. */
     private static final long LINGER_MILLIS = 120;
@@ -190,7 +188,7 @@ final class Publisher {
         for (Tenure tenure : writer.tenures()) {
             Snapshot snapshot = ready.remove(tenure);
             if (snapshot == null) continue;
-            if (packs.isEmpty() || packs.getLast().length() >= PACK_BYTES)
+            if (packs.isEmpty() || packs.getLast().length() >= node.packBytes())
                 packs.add(new Bundle(Keys.pack(writer.id(), packsWritten++)));
             written.put(tenure, tenure.checkpoints().writeInto(packs.getLast(), snapshot));
         }
