@@ -1,5 +1,6 @@
 package io.sluice.blob;
 
+import io.sluice.common.Failures;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,8 +96,10 @@ record Sender(
 
     /** Learns from a finished request, and says whether its answer was definite. */
     private boolean note(CompletableFuture<?> finished) {
-        BlobException failure =
-                finished.isCompletedExceptionally() && finished.exceptionNow() instanceof BlobException e ? e : null;
+        BlobException failure = finished.isCompletedExceptionally()
+                        && Failures.unwrap(finished.exceptionNow()) instanceof BlobException e
+                ? e
+                : null;
         boolean definite = failure == null || isDefinite(failure);
         boolean throttled = failure != null && failure.kind() == BlobException.Kind.THROTTLED;
         if (throttled) budget.onThrottled();
