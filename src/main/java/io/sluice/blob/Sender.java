@@ -3,6 +3,7 @@ package io.sluice.blob;
 import io.sluice.common.Failures;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -71,9 +72,10 @@ record Sender(
                 fibers.waitFor(
                         CompletableFuture.anyOf(out.toArray(CompletableFuture<?>[]::new)),
                         Math.min(left, WANTED_CHECK_MILLIS));
-                for (CompletableFuture<T> sent : List.copyOf(out)) {
+                for (Iterator<CompletableFuture<T>> each = out.iterator(); each.hasNext(); ) {
+                    CompletableFuture<T> sent = each.next();
                     if (!sent.isDone()) continue;
-                    out.remove(sent);
+                    each.remove();
                     if (note(sent) || out.isEmpty()) {
                         // The other of two is left to finish: cancelling it would close a good connection.
                         out.clear();

@@ -77,7 +77,7 @@ final class Node {
         CompletableFuture<Void> warm =
                 fibers.run(() -> fibers.perform(() -> IndexWarmUp.run(disk.scratch(), resources)));
 
-        S3Settings store = options.store.toSettings(options.name);
+        S3Settings store = options.store.toSettings(options.name, security);
         Bucket bucket = new Bucket(fibers, new S3BlobStore(store), new S3BlobStore(store), Bucket.PART_BYTES);
         BucketCatalog storedCatalog = fibers.supply(() -> openBucket(bucket)).join();
 
