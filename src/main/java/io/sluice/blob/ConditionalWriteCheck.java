@@ -14,8 +14,8 @@ public final class ConditionalWriteCheck {
     /** Throws {@link IllegalStateException} on a store that ignores them. */
     public static void run(Requests requests) {
         // The first write creates the object in a new bucket.
-        boolean honoured =
-                requests.refuses(KEY, CONTENT, Condition.ABSENT) || requests.refuses(KEY, CONTENT, Condition.ABSENT);
+        boolean honoured = requests.refuses(KEY, CONTENT, Condition.ABSENT);
+        if (!honoured) honoured = requests.refuses(KEY, CONTENT, Condition.ABSENT);
         if (!honoured) throw ignored("If-None-Match");
         if (!requests.refuses(KEY, CONTENT, new Condition.Matches("\"" + "0".repeat(32) + "\"")))
             throw ignored("If-Match");

@@ -63,11 +63,13 @@ public final class Requests {
 
     /** Stores an object under a key that nobody else writes. A large one goes in parts, each retried alone. */
     public void put(String key, Concatenation content) {
-        if (content.length() <= partBytes) {
-            sender.send(content.length(), hedging, store -> store.put(key, content, Condition.NONE));
-            return;
-        }
-        while (!putInParts(key, content)) fibers.sleep(1_000);
+        if (content.length() <= partBytes) putWhole(key, content);
+        else while (!putInParts(key, content)) fibers.sleep(1_000);
+    }
+
+    /** The same in one request, which leaves no unfinished upload for anybody to clean up. */
+    public void putWhole(String key, Body content) {
+        sender.send(content.length(), hedging, store -> store.put(key, content, Condition.NONE));
     }
 
     /** Whether the object is stored. If not, the upload was aborted from outside. */

@@ -45,6 +45,7 @@ public final class Bundle {
     }
 
     public void upload(Requests requests) {
-        requests.put(key, content);
+        if (Keys.isPack(key)) requests.putWhole(key, content);
+        else requests.put(key, content);
     }
 }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,7 +29,7 @@ final class Roster {
     private record Heard(CopyReport report, CheckpointId oldestInUse, long at) {}
 
     private final Map<String, Heard> heard = new HashMap<>();
-    private final SortedMap<String, Long> leavingUntil = new TreeMap<>();
+    private final Map<String, Long> leavingUntil = new TreeMap<>();
     private List<String> assigned = List.of();
     private List<String> wanted;
     private List<String> listed;
