@@ -157,11 +157,13 @@ sealed interface DateLayout {
             }
             try {
                 ZoneId written = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), zone);
-                LocalTime time = LocalTime.of(
+                // Resolving an hour fills in the smaller units with zeros, which hides that they were left out.
+TemporalAccessor given = roundUp ? parser.parseUnresolved(text, new ParsePosition(0)) : fields;
+LocalTime time = LocalTime.of(
                         get(fields, ChronoField.HOUR_OF_DAY, roundUp ? 23 : 0),
-                        get(fields, ChronoField.MINUTE_OF_HOUR, roundUp ? 59 : 0),
-                        get(fields, ChronoField.SECOND_OF_MINUTE, roundUp ? 59 : 0),
-                        get(fields, ChronoField.NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
+                        get(given, ChronoField.MINUTE_OF_HOUR, roundUp ? 59 : 0),
+                        get(given, ChronoField.SECOND_OF_MINUTE, roundUp ? 59 : 0),
+                        get(given, ChronoField.NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
                 return OptionalLong.of(
                         date(fields).atTime(time).atZone(written).toInstant().toEpochMilli());
             } catch (DateTimeException | ArithmeticException noSuchDate) {

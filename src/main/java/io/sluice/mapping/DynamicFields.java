@@ -35,7 +35,7 @@ final class DynamicFields {
         } else if (rootMapping.path("date_detection").asBoolean(true)) {
             if (ISO.tryParse(text, ZoneOffset.UTC, false).isPresent()) return typed("date");
             if (SLASHED.tryParse(text, ZoneOffset.UTC, false).isPresent())
-                return typed("date").put("format", SLASHED.pattern());
+                return typed("date").put("format", SLASHED.pattern()).put("print_format", "yyyy/MM/dd HH:mm:ss");
         }
         ObjectNode definition = typed("text");
         definition.putObject("fields").set("keyword", typed("keyword").put("ignore_above", 256));

@@ -18,10 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** An instant, kept as epoch milliseconds. */
 final class MappedDate extends MappedNumber {
     private final DateFormat format;
+private final DateFormat printFormat;
 
     MappedDate(FieldSpec spec) {
         super(spec);
         format = DateFormat.of(spec.options().text("format", DateFormat.DEFAULT));
+String print = spec.options().text("print_format");
+printFormat = print == null ? format : DateFormat.of(print);
     }
 
     @Override
@@ -62,7 +65,8 @@ final class MappedDate extends MappedNumber {
     @Override
     public ValueFormat format(@Nullable String pattern, @Nullable String timeZone) {
         DateMath dates = Values.read(this, () -> dates(pattern, timeZone));
-        return new ValueFormat() {
+        DateFormat printer = pattern == null ? printFormat : dates.format();
+return new ValueFormat() {
             @Override
             public JsonNode sortValue(long docValue) {
                 return LongNode.valueOf(docValue);
@@ -81,7 +85,7 @@ final class MappedDate extends MappedNumber {
 
             @Override
             public String text(double value) {
-                return Values.read(MappedDate.this, () -> dates.format().print((long) value, dates.zone()));
+                return Values.read(MappedDate.this, () -> printer.print((long) value, dates.zone()));
             }
         };
     }

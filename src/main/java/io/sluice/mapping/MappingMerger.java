@@ -95,12 +95,7 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
 
     private static JsonNode mergeField(@Nullable JsonNode existing, JsonNode definition, String name) {
         if (existing == null || !definition.isObject()) return definition.deepCopy();
-        String was = existing.path("type").asText("object");
-        String is = definition.path("type").asText("object");
-        if (!was.equals(is)) {
-            throw SluiceException.illegalArgument(
-                    "mapper [" + name + "] cannot be changed from type [" + was + "] to [" + is + "]");
-        }
+        requireSameType(existing, definition, name);
         ObjectNode merged = definition.deepCopy();
         if (existing.get("fields") instanceof ObjectNode subfields
                 && (!merged.has("fields") || merged.get("fields").isObject())) {
@@ -113,7 +108,15 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         return merged;
     }
 
-    static SluiceException tooDeep(int maxDepth, String prefix) {
+    static void requireSameType(JsonNode existing, JsonNode definition, String name) {
+String was = existing.path("type").asText("object");
+        String is = definition.path("type").asText("object");
+        if (!was.equals(is)) {
+            throw SluiceException.illegalArgument("mapper [" + name + "] cannot be changed from type [" + was + "] to [" + is + "]");
+        }
+}
+
+static SluiceException tooDeep(int maxDepth, String prefix) {
         return SluiceException.illegalArgument("Limit of mapping depth [" + maxDepth
                 + "] has been exceeded due to object field [" + prefix.substring(0, prefix.length() - 1) + "]");
     }

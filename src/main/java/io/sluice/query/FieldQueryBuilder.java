@@ -28,6 +28,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     private final float tieBreaker;
     private @Nullable Query lastTermQuery;
     private String lastTerm = "";
+private int phraseExpansions;
 
     /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
     FieldQueryBuilder(
@@ -51,7 +52,8 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (type == MatchType.PHRASE_PREFIX && !field.type().equals("text")) {
             throw new IllegalArgumentException("Can only use phrase prefix queries on text fields, not on " + field);
         }
-        Query query = type.isPhrase()
+        phraseExpansions = type == MatchType.PHRASE_PREFIX ? matcher.maxExpansions() : 0;
+Query query = type.isPhrase()
                 ? createPhraseQuery(field.name(), text, slop)
                 : createBooleanQuery(field.name(), text, matcher.operator());
         if (query == null) return null;
@@ -91,7 +93,13 @@ final class FieldQueryBuilder extends QueryBuilder {
         return phrases(other -> super.analyzeMultiPhrase(other, stream, slop));
     }
 
-    private interface PhraseBuilder {
+    @Override
+protected Query analyzeGraphPhrase(TokenStream stream, String name, int slop) throws IOException {
+if (slop > 0) return super.analyzeGraphPhrase(stream, name, slop);
+return phrases(other -> new GraphPhrase(matcher.scope(), other, phraseExpansions).build(stream));
+}
+
+private interface PhraseBuilder {
         Query build(String field) throws IOException;
     }
 
@@ -124,15 +132,18 @@ final class FieldQueryBuilder extends QueryBuilder {
     }
 
     private Query withPrefixLast(Query query) {
-        if (query.equals(lastTermQuery)) return Patterns.prefix(field, lastTerm);
-        if (!(query instanceof BooleanQuery bool)
-                || bool.clauses().isEmpty()
-                || !bool.clauses().getLast().query().equals(lastTermQuery)) return query;
+        if (!(query instanceof BooleanQuery bool) || bool.clauses().isEmpty()) return asPrefix(query);
         List<BooleanClause> clauses = bool.clauses();
         return new BooleanQuery.Builder()
                 .add(clauses.subList(0, clauses.size() - 1))
-                .add(Patterns.prefix(field, lastTerm), clauses.getLast().occur())
+                .add(asPrefix(clauses.getLast().query()), clauses.getLast().occur())
                 .build();
+    }
+
+    private Query asPrefix(Query lastWord) {
+        if (lastWord.equals(lastTermQuery)) return Patterns.prefix(field, lastTerm);
+        boolean synonymPhrases = lastWord instanceof BooleanQuery && getAutoGenerateMultiTermSynonymsPhraseQuery();
+        return synonymPhrases ? PhrasePrefixQuery.from(lastWord, matcher.maxExpansions()) : lastWord;
     }
 
     /** A word that has something after it, even a space, is finished, and is no prefix. */
