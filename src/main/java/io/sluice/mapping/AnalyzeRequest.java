@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@code _analyze} call, which shows the tokens that an analyzer makes of a text. */
 public final class AnalyzeRequest {
     private static final int MAX_TOKENS = 10_000;
+    private static final int MAX_LENGTH = 100_000;
 
     private AnalyzeRequest() {}
 
@@ -33,6 +34,8 @@ public final class AnalyzeRequest {
         options.require("text");
         options.onlyDefault("explain", "false");
         List<String> texts = options.texts("text");
+        if (texts.stream().mapToLong(text -> text.length() + 1).sum() > MAX_LENGTH)
+            throw options.error("takes at most " + MAX_LENGTH + " characters");
         Analyzer analyzer = analyzer(schema == null ? Schema.of(Json.object(), Json.object()) : schema, options);
         options.finish();
         ObjectNode response = Json.object();

@@ -158,8 +158,8 @@ sealed interface DateLayout {
             try {
                 ZoneId written = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), zone);
                 // Resolving an hour fills in the smaller units with zeros, which hides that they were left out.
-TemporalAccessor given = roundUp ? parser.parseUnresolved(text, new ParsePosition(0)) : fields;
-LocalTime time = LocalTime.of(
+                TemporalAccessor given = roundUp ? parser.parseUnresolved(text, new ParsePosition(0)) : fields;
+                LocalTime time = LocalTime.of(
                         get(fields, ChronoField.HOUR_OF_DAY, roundUp ? 23 : 0),
                         get(given, ChronoField.MINUTE_OF_HOUR, roundUp ? 59 : 0),
                         get(given, ChronoField.SECOND_OF_MINUTE, roundUp ? 59 : 0),

@@ -138,10 +138,10 @@ public final class DocumentParser {
 
     private void field(MappedField field, JsonToken token) throws IOException {
         if (token == JsonToken.START_OBJECT) {
-if (!field.ignoresMalformed()) throw malformed(field, "{...}", "an object is not a value");
-json.skipChildren();
-return;
-}
+            if (!field.ignoresMalformed()) throw malformed(field, "{...}", "an object is not a value");
+            json.skipChildren();
+            return;
+        }
         String text = json.getText();
         index(field, token, text);
         for (MappedField subfield : field.subfields()) index(subfield, token, text);
@@ -207,8 +207,8 @@ return;
 
     private void add(String name, ObjectNode definition) {
         JsonNode earlier = additions.putIfAbsent(name, definition);
-// Taking the first type of [1, 1.5] would silently truncate the second value.
-if (earlier != null) MappingMerger.requireSameType(earlier, definition, name);
+        // Taking the first type of [1, 1.5] would silently truncate the second value.
+        if (earlier != null) MappingMerger.requireSameType(earlier, definition, name);
         if (additions.size() > schema.rules().maxFields())
             throw MappingCompiler.tooManyFields(schema.rules().maxFields());
     }

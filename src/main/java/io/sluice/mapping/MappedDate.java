@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** An instant, kept as epoch milliseconds. */
 final class MappedDate extends MappedNumber {
     private final DateFormat format;
-private final DateFormat printFormat;
+    private final DateFormat printFormat;
 
     MappedDate(FieldSpec spec) {
         super(spec);
         format = DateFormat.of(spec.options().text("format", DateFormat.DEFAULT));
-String print = spec.options().text("print_format");
-printFormat = print == null ? format : DateFormat.of(print);
+        String print = spec.options().text("print_format");
+        printFormat = print == null ? format : DateFormat.of(print);
     }
 
     @Override
@@ -66,7 +66,7 @@ printFormat = print == null ? format : DateFormat.of(print);
     public ValueFormat format(@Nullable String pattern, @Nullable String timeZone) {
         DateMath dates = Values.read(this, () -> dates(pattern, timeZone));
         DateFormat printer = pattern == null ? printFormat : dates.format();
-return new ValueFormat() {
+        return new ValueFormat() {
             @Override
             public JsonNode sortValue(long docValue) {
                 return LongNode.valueOf(docValue);

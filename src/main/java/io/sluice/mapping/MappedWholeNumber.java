@@ -73,10 +73,12 @@ final class MappedWholeNumber extends MappedNumber {
     private static long round(String text, RoundingMode mode) {
         // A huge exponent or a million digits would keep BigDecimal busy for minutes.
         if (text.length() > MAX_DIGITS) throw new IllegalArgumentException("the number is too long");
-        BigDecimal value = new BigDecimal(text.trim());
         try {
+            BigDecimal value = new BigDecimal(text.trim());
             if (Math.abs((long) value.scale()) > MAX_DIGITS) throw new ArithmeticException();
             return value.setScale(0, mode).longValueExact();
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException("[" + text + "] is not a number", e);
         } catch (ArithmeticException e) {
             throw new IllegalArgumentException("Value [" + text + "] is out of range for a long", e);
         }

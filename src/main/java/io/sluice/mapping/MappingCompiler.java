@@ -132,8 +132,9 @@ final class MappingCompiler {
         }
         if (isSubfield && !field.copyTo().isEmpty()) throw options.error("is a subfield, and cannot have [copy_to]");
         options.finish();
-if (field instanceof MappedDecimal || field instanceof MappedScaledFloat) options.number("null_value", Double.NaN);
-fields.put(name, field);
+        if (field instanceof MappedDecimal || field instanceof MappedScaledFloat)
+            options.number("null_value", Double.NaN);
+        fields.put(name, field);
         return field;
     }
 

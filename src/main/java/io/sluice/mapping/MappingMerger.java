@@ -109,14 +109,15 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
     }
 
     static void requireSameType(JsonNode existing, JsonNode definition, String name) {
-String was = existing.path("type").asText("object");
+        String was = existing.path("type").asText("object");
         String is = definition.path("type").asText("object");
         if (!was.equals(is)) {
-            throw SluiceException.illegalArgument("mapper [" + name + "] cannot be changed from type [" + was + "] to [" + is + "]");
+            throw SluiceException.illegalArgument(
+                    "mapper [" + name + "] cannot be changed from type [" + was + "] to [" + is + "]");
         }
-}
+    }
 
-static SluiceException tooDeep(int maxDepth, String prefix) {
+    static SluiceException tooDeep(int maxDepth, String prefix) {
         return SluiceException.illegalArgument("Limit of mapping depth [" + maxDepth
                 + "] has been exceeded due to object field [" + prefix.substring(0, prefix.length() - 1) + "]");
     }

@@ -6,6 +6,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.common.SluiceException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 public final class Schemas {
     private record Compiled(IndexMetadata index, Schema schema) {}
 
-    private final CatalogService catalog;
+    private final Supplier<Catalog> catalog;
     private final ConcurrentMap<String, Compiled> byUuid = new ConcurrentHashMap<>();
 
     public Schemas(CatalogService catalog) {
+        this(catalog::current);
+    }
+
+    Schemas(Supplier<Catalog> catalog) {
         this.catalog = catalog;
     }
 
@@ -24,7 +29,7 @@ public final class Schemas {
     public Schema of(IndexMetadata index) {
         Compiled known = byUuid.get(index.uuid());
         if (known == null || known.index().mappingVersion() < index.mappingVersion()) {
-            Catalog current = catalog.current();
+            Catalog current = catalog.get();
             byUuid.keySet().removeIf(uuid -> !uuid.equals(index.uuid()) && current.byUuid(uuid) == null);
             known = byUuid.compute(
                     index.uuid(),
@@ -42,7 +47,7 @@ public final class Schemas {
         return Schema.indexAnalyzer(() -> {
             Compiled known = byUuid.get(indexUuid);
             if (known != null) return known.schema();
-            IndexMetadata index = catalog.current().byUuid(indexUuid);
+            IndexMetadata index = catalog.get().byUuid(indexUuid);
             if (index == null) throw SluiceException.indexNotFound(indexUuid);
             return of(index);
         });

@@ -28,7 +28,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     private final float tieBreaker;
     private @Nullable Query lastTermQuery;
     private String lastTerm = "";
-private int phraseExpansions;
+    private int phraseExpansions;
 
     /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
     FieldQueryBuilder(
@@ -53,7 +53,7 @@ private int phraseExpansions;
             throw new IllegalArgumentException("Can only use phrase prefix queries on text fields, not on " + field);
         }
         phraseExpansions = type == MatchType.PHRASE_PREFIX ? matcher.maxExpansions() : 0;
-Query query = type.isPhrase()
+        Query query = type.isPhrase()
                 ? createPhraseQuery(field.name(), text, slop)
                 : createBooleanQuery(field.name(), text, matcher.operator());
         if (query == null) return null;
@@ -94,12 +94,12 @@ Query query = type.isPhrase()
     }
 
     @Override
-protected Query analyzeGraphPhrase(TokenStream stream, String name, int slop) throws IOException {
-if (slop > 0) return super.analyzeGraphPhrase(stream, name, slop);
-return phrases(other -> new GraphPhrase(matcher.scope(), other, phraseExpansions).build(stream));
-}
+    protected Query analyzeGraphPhrase(TokenStream stream, String name, int slop) throws IOException {
+        if (slop > 0) return super.analyzeGraphPhrase(stream, name, slop);
+        return phrases(other -> new GraphPhrase(matcher.scope(), other, phraseExpansions).build(stream));
+    }
 
-private interface PhraseBuilder {
+    private interface PhraseBuilder {
         Query build(String field) throws IOException;
     }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.lucene.search.IndexSearcher;
 
 /**
  * The fields that a list such as {@code ["title^3", "tag*"]} names, with their boosts.
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
     /** An empty list means the index's default fields. */
     static FieldWeights of(QueryScope scope, List<String> given) {
+        if (given.size() > IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
         Map<String, Float> patterns = new LinkedHashMap<>();
         for (String entry : given.isEmpty() ? scope.schema().rules().defaultFields() : given) {
             int caret = entry.indexOf('^');
@@ -36,9 +38,9 @@ record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
         return new FieldWeights(boosts, patterns.containsKey("*"));
     }
 
-    static FieldWeights read(QueryScope scope, JsonOptions options) {
+    static FieldWeights read(QueryScope scope, String type, JsonOptions options) {
         if (options.list("fields").stream().anyMatch(JsonNode::isNull)) {
-            throw SluiceException.parsing("[query_string] field name in [fields] cannot be null");
+            throw SluiceException.parsing("[" + type + "] field name in [fields] cannot be null");
         }
         return of(scope, options.texts("fields"));
     }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
@@ -17,6 +16,7 @@ import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
+
 /**
  * An exact phrase with synonyms of several words. As spans it grows with the sum of the alternatives, where a phrase
  * for each path grows with their product, and it scores as in OpenSearch.
@@ -39,9 +39,14 @@ record GraphPhrase(QueryScope scope, String field, int expansions) {
             } else {
                 for (Term term : graph.getTerms(field, start)) alternatives.add(word(term, last));
             }
-            stretches.add(alternatives.size() == 1 ? alternatives.getFirst() : new SpanOrQuery(alternatives.toArray(SpanQuery[]::new)));
+            stretches.add(
+                    alternatives.size() == 1
+                            ? alternatives.getFirst()
+                            : new SpanOrQuery(alternatives.toArray(SpanQuery[]::new)));
         }
-        return stretches.size() == 1 ? stretches.getFirst() : new SpanNearQuery(stretches.toArray(SpanQuery[]::new), 0, true);
+        return stretches.size() == 1
+                ? stretches.getFirst()
+                : new SpanNearQuery(stretches.toArray(SpanQuery[]::new), 0, true);
     }
 
     private SpanQuery path(TokenStream tokens, boolean endsPhrase) throws IOException {
@@ -56,7 +61,8 @@ record GraphPhrase(QueryScope scope, String field, int expansions) {
             }
             pending = new Term(field, bytes.getBytesRef());
         }
-        SpanNearQuery near = words.addClause(word(Objects.requireNonNull(pending), endsPhrase)).build();
+        SpanNearQuery near = words.addClause(word(Objects.requireNonNull(pending), endsPhrase))
+                .build();
         return near.getClauses().length == 1 ? near.getClauses()[0] : near;
     }
 

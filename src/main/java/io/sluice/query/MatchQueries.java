@@ -26,7 +26,7 @@ final class MatchQueries {
         // OpenSearch's clients may send a slop of any size with any type.
         options.integer("slop", 0, 0, Integer.MAX_VALUE);
         float tieBreaker = Queries.factor(options, "tie_breaker", type.defaultTieBreaker());
-        return compile(scope, type, FieldWeights.read(scope, options), tieBreaker, options);
+        return compile(scope, type, FieldWeights.read(scope, "multi_match", options), tieBreaker, options);
     }
 
     private static Query compile(

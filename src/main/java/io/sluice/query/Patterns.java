@@ -23,7 +23,7 @@ final class Patterns {
     private static final int MAX_BYTES = 999;
 
     private static final int WORK_LIMIT = Operations.DEFAULT_DETERMINIZE_WORK_LIMIT;
-    private static final Pattern WILDCARD_PART = Pattern.compile("\\\\.|[*?]|([^\\\\*?]+)");
+    private static final Pattern WILDCARD_PART = Pattern.compile("\\\\.|[*?]|([^\\\\*?]+)", Pattern.DOTALL);
 
     private Patterns() {}
 

@@ -44,12 +44,15 @@ public final class QueryCompiler {
         }
     }
 
+    static SluiceException tooDeep() {
+        return SluiceException.illegalArgument("queries may nest at most " + MAX_DEPTH + " deep");
+    }
+
     Query query(JsonNode json) {
         if (!json.isObject() || json.size() != 1) {
             throw SluiceException.parsing("query malformed: expected an object with one key, the query's type");
         }
-        if (++depth > MAX_DEPTH)
-            throw SluiceException.illegalArgument("queries may nest at most " + MAX_DEPTH + " deep");
+        if (++depth > MAX_DEPTH) throw tooDeep();
         String type = json.fieldNames().next();
         JsonNode body = json.get(type);
         Query query = switch (type) {

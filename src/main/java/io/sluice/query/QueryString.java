@@ -9,6 +9,8 @@ import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.queryparser.classic.QueryParser;
 import org.apache.lucene.queryparser.classic.Token;
 import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
@@ -31,7 +33,7 @@ final class QueryString extends QueryParser {
         if (defaultField != null && options.get("fields") != null)
             throw options.error("cannot have both [fields] and [default_field]");
         defaultFields = defaultField == null
-                ? FieldWeights.read(scope, options)
+                ? FieldWeights.read(scope, "query_string", options)
                 : FieldWeights.of(scope, List.of(defaultField));
         type = options.choice("type", MatchType.BEST_FIELDS);
         tieBreaker = Queries.factor(options, "tie_breaker", type.defaultTieBreaker());
@@ -47,13 +49,13 @@ final class QueryString extends QueryParser {
     }
 
     static Query compile(QueryScope scope, JsonOptions options) {
-        String text = requireShallow(QueryScope.text(options));
+        String text = requireFewGroups(QueryScope.text(options));
         var parser = new QueryString(scope, options);
         String minimumShouldMatch = options.text("minimum_should_match");
         try {
             return text.isBlank()
                     ? MatchNoDocsQuery.INSTANCE
-                    : MinimumShouldMatch.apply(parser.parse(text), minimumShouldMatch);
+                    : MinimumShouldMatch.apply(requireShallow(parser.parse(text), 0), minimumShouldMatch);
         } catch (ParseException e) {
             String cause = String.valueOf(
                             Objects.requireNonNullElse(e.getCause(), e).getMessage())
@@ -65,11 +67,19 @@ final class QueryString extends QueryParser {
     }
 
     /** Both of Lucene's parsers call themselves at each parenthesis. */
-    static String requireShallow(String text) {
+    static String requireFewGroups(String text) {
         if (text.chars().filter(character -> character == '(').count() > MAX_GROUPS) {
             throw QueryScope.failure("a query string may open at most " + MAX_GROUPS + " parentheses");
         }
         return text;
+    }
+
+    /** Lucene's rewriting slows down steeply with depth, and a string can nest without parentheses. */
+    static Query requireShallow(Query query, int depth) {
+        if (depth > QueryCompiler.MAX_DEPTH) throw QueryCompiler.tooDeep();
+        if (query instanceof BoostQuery boosted) requireShallow(boosted.getQuery(), depth);
+        if (query instanceof BooleanQuery bool) bool.forEach(clause -> requireShallow(clause.query(), depth + 1));
+        return query;
     }
 
     @Override

@@ -35,16 +35,14 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
         if (alone != null) parts.add(alone);
         scope.countClause();
         Scoring.Fold fold = options.choice("score_mode", Scoring.Fold.MULTIPLY);
-// OpenSearch takes a lone function as it is, where an average would divide its weight out again.
-if (parts.size() == 1 && (parts.getFirst().filter() == null || parts.getFirst().filter() instanceof MatchAllDocsQuery)) fold = Scoring.Fold.FIRST;
-double maxBoost = options.number("max_boost", Float.MAX_VALUE);
+        // OpenSearch takes a lone function as it is, where an average would divide its weight out again.
+        if (parts.size() == 1
+                && (parts.getFirst().filter() == null || parts.getFirst().filter() instanceof MatchAllDocsQuery))
+            fold = Scoring.Fold.FIRST;
+        double maxBoost = options.number("max_boost", Float.MAX_VALUE);
         return new FunctionScoreQuery(
                 query,
-                new Scoring(
-                        parts,
-                        fold,
-                        options.choice("boost_mode", Scoring.Blend.MULTIPLY),
-                        (float) maxBoost),
+                new Scoring(parts, fold, options.choice("boost_mode", Scoring.Blend.MULTIPLY), (float) maxBoost),
                 (float) options.number("min_score", Double.NEGATIVE_INFINITY));
     }
 

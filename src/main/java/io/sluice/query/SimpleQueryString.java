@@ -22,15 +22,15 @@ final class SimpleQueryString extends SimpleQueryParser {
     }
 
     static Query compile(QueryScope scope, JsonOptions options) {
-        String text = QueryString.requireShallow(QueryScope.text(options));
-        FieldWeights fields = FieldWeights.read(scope, options);
+        String text = QueryString.requireFewGroups(QueryScope.text(options));
+        FieldWeights fields = FieldWeights.read(scope, "simple_query_string", options);
         Fuzziness fuzziness =
                 Fuzziness.read(options, "fuzzy_prefix_length", "fuzzy_max_expansions", "fuzzy_transpositions");
         TextMatcher matcher = TextMatcher.read(
                 scope, options, "default_operator", fields.everything(), null, fuzziness.maxExpansions());
         options.onlyDefault("analyze_wildcard", "false");
         Query query = new SimpleQueryString(matcher, fields, fuzziness, flags(options)).parse(text);
-        return MinimumShouldMatch.apply(query, options.text("minimum_should_match"));
+        return MinimumShouldMatch.apply(QueryString.requireShallow(query, 0), options.text("minimum_should_match"));
     }
 
     @Override

@@ -91,7 +91,7 @@ record TermQueries(QueryScope scope) {
         List<MappedField> fields = scope.schema().fieldsMatching(name);
         if (fields.isEmpty() && scope.field(name) == null)
             fields = scope.schema().fieldsMatching(name + ".*");
-        scope.countClause();
+        for (int i = 0; i < Math.max(1, fields.size()); i++) scope.countClause();
         List<Query> queries = fields.stream().map(MappedField::existsQuery).toList();
         return new ConstantScoreQuery(queries.size() == 1 ? queries.getFirst() : Queries.any(queries));
     }

@@ -10,8 +10,18 @@ import java.util.stream.Stream;
 /** Decides whether two engines gave the same answer. */
 final class Answers {
     /** Timings, names and wordings, which no application can rely on. */
-    private static final Set<String> IGNORED = Set.of("took", "_shards", "reason", "caused_by", "index_uuid", "index", "shard",
-            "_seq_no", "_primary_term", "token", "terminated_early");
+    private static final Set<String> IGNORED = Set.of(
+            "took",
+            "_shards",
+            "reason",
+            "caused_by",
+            "index_uuid",
+            "index",
+            "shard",
+            "_seq_no",
+            "_primary_term",
+            "token",
+            "terminated_early");
 
     private static final double TOLERANCE = 1e-5;
 
@@ -21,13 +31,15 @@ final class Answers {
     static Optional<String> difference(String path, JsonNode ours, JsonNode theirs) {
         if (ours.isObject() && theirs.isObject()) {
             return Stream.concat(ours.propertyStream(), theirs.propertyStream())
-                    .map(Map.Entry::getKey).distinct()
+                    .map(Map.Entry::getKey)
+                    .distinct()
                     .filter(key -> !IGNORED.contains(key) || path.contains("properties") || path.contains("tokens"))
                     .flatMap(key -> difference(path + "." + key, ours.path(key), theirs.path(key)).stream())
                     .findFirst();
         }
         if (ours.isArray() && theirs.isArray()) {
-            return IntStream.range(0, Math.max(ours.size(), theirs.size())).boxed()
+            return IntStream.range(0, Math.max(ours.size(), theirs.size()))
+                    .boxed()
                     .flatMap(i -> difference(path + "[" + i + "]", ours.path(i), theirs.path(i)).stream())
                     .findFirst();
         }
@@ -43,6 +55,7 @@ final class Answers {
     /** Sums and scores may be added up in another order. Whole numbers must be exact. */
     private static boolean close(JsonNode ours, JsonNode theirs) {
         if (!ours.isFloatingPointNumber() || !theirs.isFloatingPointNumber()) return false;
-        return Math.abs(ours.doubleValue() - theirs.doubleValue()) <= TOLERANCE * Math.min(1000, Math.max(1e-3, Math.abs(theirs.doubleValue())));
+        return Math.abs(ours.doubleValue() - theirs.doubleValue())
+                <= TOLERANCE * Math.min(1000, Math.max(1e-3, Math.abs(theirs.doubleValue())));
     }
 }

@@ -1,19 +1,20 @@
 package io.sluice.compare;
 
+import static io.sluice.compare.Dice.object;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-import static io.sluice.compare.Dice.object;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 /**
  * Sends the same seeded random requests to Sluice and to OpenSearch, and lists the answers that differ. Each seed gets
  * an index of its own, which is deleted afterwards. Scores are compared before any document is replaced, since deleted
@@ -45,12 +46,14 @@ public final class Comparison {
     }
 
     public static void main(String[] arguments) throws Exception {
-        if (arguments.length != 4) throw new IllegalArgumentException("usage: Comparison SLUICE_URL OPENSEARCH_URL FIRST_SEED SEEDS");
+        if (arguments.length != 4)
+            throw new IllegalArgumentException("usage: Comparison SLUICE_URL OPENSEARCH_URL FIRST_SEED SEEDS");
         long first = Long.parseLong(arguments[2]);
         int requests = 0;
         int refused = 0;
         int differences = 0;
-        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             for (long seed = first; seed < first + Long.parseLong(arguments[3]); seed++) {
                 var comparison = new Comparison(http, arguments[0], arguments[1], seed);
                 comparison.run();
@@ -65,13 +68,18 @@ public final class Comparison {
     }
 
     private void run() throws Exception {
-        ObjectNode settings = catalog.settings().put("number_of_shards", dice.between(1, 3)).put("number_of_replicas", 0);
+        ObjectNode settings =
+                catalog.settings().put("number_of_shards", dice.between(1, 3)).put("number_of_replicas", 0);
         Reply created = compare("PUT", "", object("settings", settings, "mappings", catalog.mappings()));
-        if (created.status() != 200) throw new IllegalStateException("could not create " + index + ": " + created.body());
+        if (created.status() != 200)
+            throw new IllegalStateException("could not create " + index + ": " + created.body());
         try {
             var searches = new RandomSearches(dice);
-            bulk(IntStream.range(0, DOCUMENTS).mapToObj(n -> object("index", object("_id", "d" + n)) + "\n" + catalog.document(n)).toList());
-            for (String field : RandomCatalog.TEXTS) compare("POST", "/_analyze", object("field", field, "text", catalog.words(12)));
+            bulk(IntStream.range(0, DOCUMENTS)
+                    .mapToObj(n -> object("index", object("_id", "d" + n)) + "\n" + catalog.document(n))
+                    .toList());
+            for (String field : RandomCatalog.TEXTS)
+                compare("POST", "/_analyze", object("field", field, "text", catalog.words(12)));
             for (int i = 0; i < 150; i++) compare("POST", SEARCH, searches.scored());
             bulk(dice.some(40, 60, this::write));
             for (int n = DOCUMENTS; n < DOCUMENTS + 10; n++) compare("PUT", "/_doc/d" + n, catalog.oddDocument(n));
@@ -90,13 +98,19 @@ public final class Comparison {
     private String write() {
         int n = dice.between(0, DOCUMENTS - 1);
         ObjectNode target = object("_id", "d" + n);
-        ObjectNode versioned = object("_id", "d" + n, "version", dice.between(1, 4), "version_type", dice.pick("external", "external_gte"));
+        ObjectNode versioned = object(
+                "_id", "d" + n, "version", dice.between(1, 4), "version_type", dice.pick("external", "external_gte"));
         return switch (dice.between(0, 5)) {
             case 0 -> object("delete", dice.pick(target, versioned)).toString();
             case 1 -> object("create", target) + "\n" + catalog.document(n);
             case 2 -> object("index", dice.pick(target, versioned)) + "\n" + catalog.document(n);
-            default -> object("update", target) + "\n"
-                    + object("doc", object("n", n, "stock", dice.maybe(1, 2), "seller", dice.maybe(object("name", "zed"))), "doc_as_upsert", dice.maybe(true));
+            default ->
+                object("update", target) + "\n"
+                        + object(
+                                "doc",
+                                object("n", n, "stock", dice.maybe(1, 2), "seller", dice.maybe(object("name", "zed"))),
+                                "doc_as_upsert",
+                                dice.maybe(true));
         };
     }
 
@@ -109,7 +123,10 @@ public final class Comparison {
         JsonNode hits = compare("POST", SEARCH, search).body().path("hits").path("hits");
         if (hits.isEmpty() || search.has("collapse")) return;
         search.remove("from");
-        compare("POST", SEARCH, search.set("search_after", hits.get(hits.size() - 1).get("sort")));
+        compare(
+                "POST",
+                SEARCH,
+                search.set("search_after", hits.get(hits.size() - 1).get("sort")));
     }
 
     private Reply compare(String method, String path, Object body) throws Exception {
@@ -118,7 +135,8 @@ public final class Comparison {
         requests++;
         Optional<String> difference;
         if (ours.status() != theirs.status()) {
-            difference = Optional.of("status: Sluice %d %s, OpenSearch %d %s".formatted(ours.status(), cause(ours), theirs.status(), cause(theirs)));
+            difference = Optional.of("status: Sluice %d %s, OpenSearch %d %s"
+                    .formatted(ours.status(), cause(ours), theirs.status(), cause(theirs)));
         } else if (ours.body().has("error")) {
             refusedByBoth++;
             difference = Answers.difference("error", cause(ours.body()), cause(theirs.body()));

@@ -3,16 +3,15 @@ package io.sluice.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
+import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.ParsedDocument;
+import io.sluice.mapping.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-
-import io.sluice.mapping.DocumentParser;
-import io.sluice.mapping.ParsedDocument;
-import io.sluice.mapping.Schema;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.index.DirectoryReader;
@@ -23,6 +22,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.store.ByteBuffersDirectory;
+
 /** A plain Lucene index of parsed documents, in several segments. Their ids are d0, d1 and so on. */
 final class MemoryIndex {
     static final long NOW = Instant.parse("2026-02-10T12:00:00Z").toEpochMilli();
@@ -33,10 +33,14 @@ final class MemoryIndex {
     MemoryIndex(Schema schema, List<ObjectNode> documents) {
         this.schema = schema;
         var directory = new ByteBuffersDirectory();
-        var config = new IndexWriterConfig(schema.indexAnalyzer()).setMergePolicy(NoMergePolicy.INSTANCE).setMaxBufferedDocs(Math.max(2, documents.size() / 3));
+        var config = new IndexWriterConfig(schema.indexAnalyzer())
+                .setMergePolicy(NoMergePolicy.INSTANCE)
+                .setMaxBufferedDocs(Math.max(2, documents.size() / 3));
         try (var writer = new IndexWriter(directory, config)) {
             for (int n = 0; n < documents.size(); n++) {
-                var fields = ((ParsedDocument.Fields) DocumentParser.parse(schema, "d" + n, Json.toBytes(documents.get(n)))).fields();
+                var fields = ((ParsedDocument.Fields)
+                                DocumentParser.parse(schema, "d" + n, Json.toBytes(documents.get(n))))
+                        .fields();
                 fields.add(new KeywordField("_id", "d" + n, Field.Store.YES));
                 writer.addDocument(fields);
             }

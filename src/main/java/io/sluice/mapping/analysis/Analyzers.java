@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
-import java.io.Reader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
@@ -24,7 +22,8 @@ public final class Analyzers {
     /** Keeps the whole text as one term. */
     public static final Analyzer KEYWORD = new KeywordAnalyzer();
 
-    private static final int MAX_STEPS = 32;
+    private static final int MAX_STEPS = 20;
+    private static final int MAX_GROWTH = 32;
     private static final Map<String, Analyzer> BUILT_IN = new ConcurrentHashMap<>();
     private static final Analyzer LOWERCASE =
             new Analyzers(Json.object(), 1).normalizer(options(Json.object().put("filter", "lowercase"), "normalizer"));
@@ -74,8 +73,13 @@ public final class Analyzers {
         List<JsonNode> filters = options.list("filter");
         if (charFilters.size() + filters.size() > MAX_STEPS)
             throw options.error("has more than " + MAX_STEPS + " filters");
+        List<CharFilters.Step> steps =
+                charFilters.stream().map(this::charFilter).toList();
+        if (steps.stream().mapToDouble(CharFilters.Step::growth).reduce(1, (one, other) -> one * other) > MAX_GROWTH) {
+            throw options.error("has character filters that can make a text more than " + MAX_GROWTH + " times longer");
+        }
         Chain chain = new Chain(
-                charFilters.stream().map(this::charFilter).toList(),
+                steps.stream().map(CharFilters.Step::wrap).toList(),
                 tokenizer == null ? KeywordTokenizer::new : tokenizer(tokenizer),
                 List.of());
         for (JsonNode reference : filters) {
@@ -105,7 +109,7 @@ public final class Analyzers {
         return normalizer;
     }
 
-    private UnaryOperator<Reader> charFilter(JsonNode reference) {
+    private CharFilters.Step charFilter(JsonNode reference) {
         return step("char_filter", reference, CharFilters::create);
     }
 

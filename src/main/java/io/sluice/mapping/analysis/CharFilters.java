@@ -17,26 +17,27 @@ final class CharFilters {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u[0-9a-fA-F]{4}|.)");
     private static final int MAX_RULE_LENGTH = 256;
 
+    /** A step, and how many times longer it can make a text. */
+    record Step(UnaryOperator<Reader> wrap, double growth) {}
+
     private CharFilters() {}
 
-    static UnaryOperator<Reader> create(JsonOptions options) {
+    static Step create(JsonOptions options) {
         String type = options.requireText("type");
         return switch (type) {
             case "html_strip" -> {
                 Set<String> kept = Set.copyOf(options.texts("escaped_tags"));
-                yield reader -> new HTMLStripCharFilter(reader, kept);
+                yield new Step(reader -> new HTMLStripCharFilter(reader, kept), 1);
             }
-            case "mapping" -> {
-                NormalizeCharMap map = mappings(options);
-                yield reader -> new MappingCharFilter(map, reader);
-            }
+            case "mapping" -> mapping(options);
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
     }
 
-    private static NormalizeCharMap mappings(JsonOptions options) {
+    private static Step mapping(JsonOptions options) {
         options.require("mappings");
         var map = new NormalizeCharMap.Builder();
+        double growth = 1;
         Set<String> seen = new HashSet<>();
         for (String rule : options.texts("mappings")) {
             int arrow = rule.lastIndexOf("=>");
@@ -44,9 +45,12 @@ final class CharFilters {
             if (from.isEmpty() || !seen.add(from) || rule.length() > MAX_RULE_LENGTH) {
                 throw options.error("has an invalid, repeated or overlong rule: [" + rule + "]");
             }
-            map.add(from, unescape(rule.substring(arrow + 2).trim()));
+            String to = unescape(rule.substring(arrow + 2).trim());
+            map.add(from, to);
+            growth = Math.max(growth, (double) to.length() / from.length());
         }
-        return map.build();
+        NormalizeCharMap rules = map.build();
+        return new Step(reader -> new MappingCharFilter(rules, reader), growth);
     }
 
     private static String unescape(String text) {

@@ -1,0 +1,129 @@
+package io.sluice.query;
+
+import static io.sluice.compare.Dice.json;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.sluice.common.SluiceException;
+import io.sluice.compare.Dice;
+import io.sluice.mapping.Schema;
+import java.io.IOException;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryCompilerTest {
+    private static final Schema SCHEMA = Schema.of(json("""
+            {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['boot, leather shoe']}},
+             'analyzer': {'wide': {'tokenizer': 'standard', 'filter': ['lowercase', 'same']}}}}"""), json("""
+            {'properties': {'title': {'type': 'text'}, 'body': {'type': 'text'}, 'brand': {'type': 'keyword', 'normalizer': 'lowercase'},
+             'stock': {'type': 'integer'}, 'price': {'type': 'scaled_float', 'scaling_factor': 100}, 'rating': {'type': 'float', 'index': false},
+             'listed': {'type': 'date'}, 'active': {'type': 'boolean'}, 'seller.code': {'type': 'keyword', 'doc_values': false}}}"""));
+    private static final MemoryIndex INDEX = new MemoryIndex(
+            SCHEMA,
+            Stream.of(
+                            "{'title': 'red leather shoe', 'body': 'soft', 'brand': 'Acme', 'stock': 1, 'price': 79.99, 'rating': 0.1, 'listed': '2026-02-10T08:00', 'active': true}",
+                            "{'title': ['blue shoe', 'red'], 'body': 'red laces', 'brand': 'Nova', 'stock': [2, 9], 'price': 5, 'listed': '2026-02-09', 'active': false}",
+                            "{'title': 'red boot', 'body': 'leather', 'stock': 3, 'rating': 4.5, 'seller': {'code': 'x'}}")
+                    .map(Dice::json)
+                    .toList());
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'term': {'brand': 'ACME'}}                                                     ; d0
+            {'term': {'stock': 1.5}}                                                        ;
+            {'term': {'rating': 0.1}}                                                       ; d0
+            {'term': {'listed': '2026-02-10'}}                                              ; d0
+            {'term': {'title': {'value': 'BOOT', 'case_insensitive': true}}}                ; d2
+            {'term': {'unmapped': 1}}                                                       ;
+            {'terms': {'stock': [9, '3', 1.5]}}                                             ; d1 d2
+            {'ids': {'values': ['d1', 'none']}}                                             ; d1
+            {'range': {'stock': {'gt': 1.5, 'lt': 3}}}                                      ; d1
+            {'range': {'price': {'gt': 5, 'lte': 79.99}}}                                   ; d0
+            {'range': {'listed': {'lte': 'now-1d/d'}}}                                      ; d1
+            {'range': {'active': {'gt': false}}}                                            ; d0
+            {'exists': {'field': 'seller'}}                                                 ; d2
+            {'prefix': {'brand': 'AC'}}                                                     ; d0
+            {'wildcard': {'title': 'b??e*'}}                                                ; d1
+            {'match': {'title': {'query': 'lether shoo', 'fuzziness': 'AUTO', 'operator': 'and'}}} ; d0
+            {'match': {'title': {'query': 'red blue shoe', 'minimum_should_match': '2<-34%'}}} ; d0 d1
+            {'match': {'title': {'query': '!', 'zero_terms_query': 'all'}}}                 ; d0 d1 d2
+            {'match': {'stock': {'query': 'many', 'lenient': true}}}                        ;
+            {'match_phrase': {'title': 'shoe red'}}                                         ;
+            {'match_phrase': {'title': {'query': 'red shoe', 'slop': 1}}}                   ; d0
+            {'match_phrase': {'title': {'query': 'red boot', 'analyzer': 'wide'}}}          ; d0 d2
+            {'match_phrase_prefix': {'title': 'red le'}}                                    ; d0
+            {'match_bool_prefix': {'title': {'query': 'red bo', 'operator': 'and'}}}        ; d2
+            {'multi_match': {'query': 'boot leather', 'type': 'cross_fields', 'operator': 'and', 'fields': ['title', 'b*y']}} ; d2
+            {'multi_match': {'query': '9'}}                                                 ; d1
+            {'bool': {'must_not': {'term': {'active': true}}}}                              ; d1 d2
+            {'bool': {'filter': {'function_score': {'field_value_factor': {'field': 'stock'}, 'min_score': 2}}}} ; d1 d2
+            {'simple_query_string': {'query': 'sho* + -blue', 'fields': ['title']}}         ; d0
+            {'query_string': {'query': 'RED AND stock:>2 -brand:n*'}}                       ; d2
+            """)
+    void matches(String query, String ids) throws IOException {
+        assertThat(String.join(" ", new TreeSet<>(INDEX.search(json(query)).keySet())))
+                .isEqualTo(ids == null ? "" : ids);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'term': {'brand': {'value': 'acme', 'boost': 2}}}                              ; 2
+            {'match': {'body': 'soft'}}                                                     ; 0.49662
+            {'boosting': {'positive': {'match_all': {}}, 'negative': {'term': {'stock': 1}}, 'negative_boost': 0.2}} ; 0.2
+            {'function_score': {'functions': [{'weight': 2}, {'weight': 4, 'field_value_factor': {'field': 'stock', 'factor': 4, 'modifier': 'sqrt'}}], 'score_mode': 'avg'}} ; 1.66667
+            {'function_score': {'gauss': {'listed': {'scale': '2h'}}, 'boost_mode': 'sum'}} ; 1.0625
+            """)
+    void scoresTheFirstDocument(String query, float score) throws IOException {
+        assertThat(INDEX.search(json(query)).get("d0")).isCloseTo(score, within(1e-4f));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'regexp': {'title': 'a'}}                               ; parsing_exception          ; [regexp]
+            {'match_all': {'_name': 'a'}}                            ; parsing_exception          ; [_name]
+            {'match': {'title': {'query': 'a', 'slop': 1}}}          ; parsing_exception          ; [slop]
+            {'term': {'a': 1, 'b': 2}}                               ; parsing_exception          ; one field
+            {'term': {'_index': 'a'}}                                ; query_shard_exception      ; [_index]
+            {'term': {'stock': 'many'}}                              ; query_shard_exception      ; [many]
+            {'prefix': {'stock': '1'}}                               ; query_shard_exception      ; [stock]
+            {'query_string': {'query': 'a AND'}}                     ; query_shard_exception      ; [a AND]
+            {'match_all': {'boost': -1}}                             ; illegal_argument_exception ; [boost]
+            {'function_score': {'field_value_factor': {'field': 'price'}}} ; illegal_argument_exception ; [missing]
+            """)
+    void refusesByName(String query, String type, String reason) {
+        assertThatThrownBy(() -> INDEX.search(json(query)))
+                .hasMessageContaining(reason)
+                .extracting("type")
+                .isEqualTo(type);
+    }
+
+    @Test
+    void oversizedQueriesAreRefused() {
+        assertThatThrownBy(() -> INDEX.compile(json("{'match': {'title': '" + "a ".repeat(1025) + "'}}")))
+                .hasMessageContaining("1024 clauses");
+        assertThatThrownBy(() -> INDEX.compile(json("{'bool': {'must': ".repeat(31) + "[]" + "}}".repeat(31))))
+                .hasMessageContaining("30 deep");
+        assertThatThrownBy(() -> INDEX.compile(json("{'query_string': {'query': '" + "(".repeat(20_000) + "'}}")))
+                .hasMessageContaining("parentheses");
+        assertThatThrownBy(() -> INDEX.compile(json("{'wildcard': {'title': '*a" + "?".repeat(100) + "'}}")))
+                .isInstanceOf(SluiceException.class);
+        // Each change of operator nests the query one level deeper.
+        String alternating =
+                "{'simple_query_string': {'fields': ['title'], 'query': '" + "a + b | ".repeat(400) + "c'}}";
+        assertThatThrownBy(() -> INDEX.compile(json(alternating))).hasMessageContaining("deep");
+    }
+
+    @Test
+    void saysWhenItReadTheClock() {
+        assertThat(QueryCompiler.compile(SCHEMA, json("{'query_string': {'query': 'listed:>now'}}"), 0)
+                        .usesNow())
+                .isTrue();
+        assertThat(QueryCompiler.compile(SCHEMA, json("{'range': {'brand': {'gt': 'now'}}}"), 0)
+                        .usesNow())
+                .isFalse();
+    }
+}
