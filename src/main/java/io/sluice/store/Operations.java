@@ -96,12 +96,18 @@ final class Operations {
             StoredObject object = store.contents().object(request.path());
             if (object == null) throw S3Error.noSuchKey();
             try {
-                return get(request, object);
+                Reply reply = get(request, object);
+                if (isCurrent(request, object)) return reply;
+                reply.close();
             } catch (NoSuchFileException e) {
-                // Unless the object was replaced between finding it and opening it, the disk has lost a file.
-                if (object.equals(store.contents().object(request.path()))) throw e;
+                if (isCurrent(request, object)) throw e;
             }
         }
+    }
+
+    /** The files of an object that was replaced while they were being opened may be gone, or hold other bytes. */
+    private boolean isCurrent(S3Request request, StoredObject object) {
+        return object.equals(store.contents().object(request.path()));
     }
 
     private Reply get(S3Request request, StoredObject object) throws IOException {

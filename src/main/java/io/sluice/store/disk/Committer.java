@@ -143,13 +143,13 @@ final class Committer implements Closeable {
 
     private void accept(Pending pending, Change change) {
         recentPast.add(pending.write.path(), contents.object(pending.write.path()));
-        for (DataFile unused : contents.apply(change)) dataFiles.deleteLater(unused.name());
+        for (DataFile unused : contents.apply(change)) dataFiles.release(unused);
         pending.outcome.complete(change);
     }
 
     private void refuse(Pending pending, S3Error refusal) {
         DataFile staged = pending.write.staged();
-        if (staged != null) dataFiles.deleteLater(staged.name());
+        if (staged != null) dataFiles.release(staged);
         pending.outcome.completeExceptionally(refusal);
     }
 

@@ -39,10 +39,11 @@ public final class ObjectStore implements Closeable {
                 Disk.createDirectories(directory).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (!tryLock()) throw new IOException("another store is using " + directory);
-            files = new DataFiles(directory.resolve("data"));
+            Path bodies = directory.resolve("journal-bodies");
+            files = new DataFiles(directory.resolve("data"), !journalBodies && !Files.exists(bodies));
             Path logFile = directory.resolve("changes");
             recover(logFile, new Change.Identity(FORMAT_VERSION, partition));
-            Path keptBodies = journalBodies ? directory.resolve("journal-bodies") : null;
+            Path keptBodies = journalBodies ? bodies : null;
             committer = new Committer(
                     logFile,
                     contents,
