@@ -1,0 +1,153 @@
+package io.sluice.sim;
+
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.Primary;
+import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.Snapshot;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A primary in the model: it adds operation ids to segments, and merges them through the link as Lucene does. */
+final class ModelPrimary implements Primary {
+    private static final int SEGMENTS_BEFORE_MERGE = 4;
+
+    private final ModelStorage storage;
+    private final long term;
+    private final PrimaryLink link;
+    private final List<IndexFile> segments;
+    private final BitSet operations;
+    private final ByteArrayOutputStream unflushed = new ByteArrayOutputStream();
+    private long seqNo;
+    private int filesWritten;
+    private boolean changed = true;
+    private boolean merging;
+    private boolean serving;
+    private boolean closed;
+
+    ModelPrimary(ModelStorage storage, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
+            throws IOException {
+        this.storage = storage;
+        this.term = term;
+        this.link = link;
+        this.segments = new ArrayList<>(base == null ? List.of() : base.files());
+        this.operations = ModelStorage.operationsIn(storage.contents(segments).stream());
+        this.seqNo = base == null ? -1 : base.maxSeqNo();
+        storage.pin(segments, 1);
+        for (byte[] record : records) {
+            ByteBuffer fields = ByteBuffer.wrap(record);
+            long recordSeqNo = fields.getLong();
+            if (recordSeqNo > seqNo + 1)
+                throw new AssertionError("P1: the log jumps from " + seqNo + " to " + recordSeqNo);
+            if (recordSeqNo > seqNo) apply(fields.getInt());
+        }
+    }
+
+    static int operationOf(byte[] record) {
+        return ByteBuffer.wrap(record).getInt(Long.BYTES);
+    }
+
+    boolean serving() {
+        return serving;
+    }
+
+    long term() {
+        return term;
+    }
+
+    PrimaryLink link() {
+        return link;
+    }
+
+    /** Completes with the sequence number once the write may be acknowledged. */
+    CompletableFuture<Long> write(int operation) {
+        link.admit();
+        apply(operation);
+        long assigned = seqNo;
+        return link.append(ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                        .putLong(assigned)
+                        .putInt(operation)
+                        .array())
+                .thenApply(_ -> assigned);
+    }
+
+    /** Completes with what the primary holds now, once that may be told to a client. */
+    CompletableFuture<BitSet> read() {
+        BitSet seen = (BitSet) operations.clone();
+        return link.confirm().thenApply(_ -> seen);
+    }
+
+    private void apply(int operation) {
+        seqNo++;
+        operations.set(operation);
+        unflushed.writeBytes(
+                ByteBuffer.allocate(Integer.BYTES).putInt(operation).array());
+        changed = true;
+    }
+
+    @Override
+    public void start() {
+        serving = true;
+    }
+
+    @Override
+    public boolean changed() {
+        return changed;
+    }
+
+    @Override
+    public Capture capture() throws IOException {
+        if (unflushed.size() > 0) segments.add(storage.write(nextName(), unflushed.toByteArray()));
+        unflushed.reset();
+        changed = false;
+        List<IndexFile> files = List.copyOf(segments);
+        storage.pin(files, 1);
+        if (!merging && segments.size() >= SEGMENTS_BEFORE_MERGE)
+            merge(files.subList(filesWritten % 3 == 0 ? 0 : files.size() - 2, files.size()));
+        return new Capture(new Snapshot(files, new byte[0], new byte[0], seqNo, 0), () -> storage.pin(files, -1));
+    }
+
+    private void merge(List<IndexFile> sources) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        List<IndexFile> merged;
+        try {
+            storage.contents(sources).forEach(bytes::writeBytes);
+            merged = List.of(storage.write(nextName(), bytes.toByteArray()));
+        } catch (IOException e) {
+            link.fail(e);
+            return;
+        }
+        merging = true;
+        link.admitMerge(merged).whenComplete((_, failure) -> {
+            merging = false;
+            // Now and then a merge is dropped after all, as when every document in it was deleted meanwhile.
+            boolean used = failure == null && !closed && filesWritten % 7 != 0;
+            storage.pin(used ? sources : merged, -1);
+            if (!used) return;
+            segments.removeAll(sources);
+            segments.addAll(merged);
+            changed = true;
+        });
+    }
+
+    private String nextName() {
+        return "s" + term + "_" + filesWritten++;
+    }
+
+    @Override
+    public void stop() {
+        serving = false;
+    }
+
+    @Override
+    public void close() {
+        stop();
+        closed = true;
+        storage.pin(segments, -1);
+    }
+}

@@ -1,0 +1,152 @@
+package io.sluice.sim;
+
+import io.sluice.blob.Bucket;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.common.ShardId;
+import io.sluice.replication.Replication;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.Primary;
+import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.ShardHost;
+import io.sluice.shard.ShardStorage;
+import io.sluice.shard.Snapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A machine: its disk, and the production replication code of the process that now runs on it. */
+final class SimNode {
+    /** What a run's nodes are configured with. The sizes are tiny, so that small files take the paths of large ones. */
+    record Settings(long refreshMillis, long graceMillis, long packBytes, long partBytes) {}
+
+    private final World world;
+    private final String name;
+    private final Settings settings;
+    private final SimBucket bucket;
+    private final SimNetwork network;
+    private final Promises promises;
+    private final SimStore.Faults storeFaults = new SimStore.Faults();
+    private SortedMap<ShardId, ModelStorage.Folder> disk = new TreeMap<>();
+    private SortedMap<ShardId, ModelStorage.Folder> backup = new TreeMap<>();
+    private long diskFullUntil;
+    private Run run;
+
+    SimNode(World world, String name, Settings settings, SimBucket bucket, SimNetwork network, Promises promises) {
+        this.world = world;
+        this.name = name;
+        this.settings = settings;
+        this.bucket = bucket;
+        this.network = network;
+        this.promises = promises;
+        this.run = new Run();
+    }
+
+    String name() {
+        return name;
+    }
+
+    Run run() {
+        return run;
+    }
+
+    SimStore.Faults storeFaults() {
+        return storeFaults;
+    }
+
+    int filesOnDisk(ShardId shard) {
+        return disk.get(shard).files().size() + disk.get(shard).partial().size();
+    }
+
+    void fillDisk(long millis) {
+        diskFullUntil = world.now() + millis;
+    }
+
+    /** Starts a dead node again on its own disk, an empty one, or the one that it had at its previous restart. */
+    void restart() {
+        if (!run.fibers.dead()) return;
+        SortedMap<ShardId, ModelStorage.Folder> older = backup;
+        backup = new TreeMap<>();
+        disk.forEach((shard, folder) -> backup.put(shard, folder.copy()));
+        disk = world.pick(List.of(disk, disk, older, new TreeMap<>()));
+        run = new Run();
+    }
+
+    /** One process. */
+    final class Run implements ClusterView, ShardHost {
+        final SimFibers fibers = new SimFibers(world);
+        final SimStore store = new SimStore(world, bucket, fibers, storeFaults);
+        final SortedMap<ShardId, ModelPrimary> primaries = new TreeMap<>();
+        final NodeContext context = new NodeContext(
+                fibers,
+                new Bucket(fibers, store, store, settings.partBytes()),
+                network.connect(name, fibers),
+                this,
+                this,
+                settings.graceMillis(),
+                settings.packBytes(),
+                () -> {});
+        final Replication replication = new Replication(context);
+        private final Map<ShardId, ModelStorage> storages = new HashMap<>();
+        private final List<Consumer<Layout>> listeners = new ArrayList<>();
+        private Layout layout = Layout.NONE;
+
+        Run() {
+            fibers.start(replication::start);
+        }
+
+        void accept(Layout next) {
+            if (next.version() <= layout.version()) return;
+            layout = next;
+            listeners.forEach(listener -> listener.accept(next));
+        }
+
+        @Override
+        public String localNode() {
+            return name;
+        }
+
+        @Override
+        public Layout layout() {
+            return layout;
+        }
+
+        @Override
+        public void onChange(Consumer<Layout> listener) {
+            listeners.add(listener);
+        }
+
+        @Override
+        public ShardStorage open(ShardId shard) {
+            ModelStorage storage = new ModelStorage(
+                    disk.computeIfAbsent(shard, _ -> new ModelStorage.Folder()),
+                    () -> world.now() < diskFullUntil,
+                    (id, operations) -> promises.onServe(shard, id, operations));
+            storages.put(shard, storage);
+            return storage;
+        }
+
+        @Override
+        public void requireMapping(ShardId shard, long mappingVersion) {}
+
+        @Override
+        public Primary promote(
+                ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
+                throws IOException {
+            ModelPrimary primary = new ModelPrimary(storages.get(shard), term, base, records, link);
+            primaries.put(shard, primary);
+            return primary;
+        }
+
+        @Override
+        public long refreshIntervalMillis(ShardId shard) {
+            return settings.refreshMillis();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.sluice.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** {@code -Dsim.first=S -Dsim.count=N} runs N schedules from seed S, on all cores. */
+final class SimulationTest {
+    private static final long FIRST = Long.getLong("sim.first", 0);
+    private static final long COUNT = Long.getLong("sim.count", 500);
+    private static final int FAILURES_SHOWN = 12;
+
+    @Test
+    void promisesHoldUnderFaultsAndTheClusterThenRecovers() {
+        List<AssertionError> failures = LongStream.range(FIRST, FIRST + COUNT)
+                .parallel()
+                .mapToObj(SimulationTest::failureOf)
+                .flatMap(Optional::stream)
+                .toList();
+        if (failures.isEmpty()) return;
+        String some = failures.stream()
+                .limit(FAILURES_SHOWN)
+                .map(Throwable::getMessage)
+                .collect(Collectors.joining("\n"));
+        throw new AssertionError(failures.size() + " of " + COUNT + " schedules failed:\n" + some, failures.getFirst());
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        assertThat(new Simulation(FIRST).run())
+                .isEqualTo(new Simulation(FIRST).run())
+                .isNotEqualTo(new Simulation(FIRST + 1).run());
+    }
+
+    private static Optional<AssertionError> failureOf(long seed) {
+        try {
+            new Simulation(seed).run();
+            return Optional.empty();
+        } catch (AssertionError | RuntimeException e) {
+            return Optional.of(new AssertionError(
+                    "replay with -Dtest=SimulationTest -Dsim.count=1 -Dsim.first=" + seed + ": " + e, e));
+        }
+    }
+}
