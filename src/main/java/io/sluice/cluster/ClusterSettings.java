@@ -1,5 +1,7 @@
 package io.sluice.cluster;
 
+import io.sluice.transport.HostAndPort;
+
 import io.sluice.security.Security;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,8 @@ public record ClusterSettings(
                     "a node name is 1 to 64 letters, digits, dots, dashes or underscores, and starts with a letter or digit: ["
                             + name + "]");
         }
-        if (!(storeRps >= 0))
+        HostAndPort.parse(transportAddress);
+if (!(storeRps >= 0))
             throw new IllegalArgumentException("the store's request cap must be 0 or more, was " + storeRps);
         if (replaceAfter.isNegative())
             throw new IllegalArgumentException("the time before an absent node is replaced is negative");

@@ -1,0 +1,25 @@
+package io.sluice.cluster;
+
+import io.sluice.common.Decoder;
+import io.sluice.common.Encoder;
+
+/** A layout's place in the order of all layouts. No version outranks a later epoch. */
+public record Stamp(long epoch, long version) {
+    static final Stamp NONE = of(Layout.NONE);
+
+    static Stamp of(Layout layout) {
+        return new Stamp(layout.epoch(), layout.version());
+    }
+
+    static Stamp readFrom(Decoder in) {
+        return new Stamp(in.number(), in.number());
+    }
+
+    void writeTo(Encoder out) {
+        out.number(epoch).number(version);
+    }
+
+    boolean isAfter(Stamp other) {
+        return epoch != other.epoch ? epoch > other.epoch : version > other.version;
+    }
+}
