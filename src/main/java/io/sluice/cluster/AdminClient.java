@@ -40,11 +40,13 @@ final class AdminClient implements ClusterAdmin {
     static void serve(Transport transport, Office office) {
         transport.register(Actions.MOVE, (_, request) -> {
             Decoder in = new Decoder(request);
-            return office.order(planner -> planner.move(ShardId.readFrom(in), in.string(), in.string())).thenApply(_ -> Actions.EMPTY);
+            return office.order(planner -> planner.move(ShardId.readFrom(in), in.string(), in.string()))
+                    .thenApply(_ -> Actions.EMPTY);
         });
         transport.register(Actions.DRAIN, (_, request) -> {
             Decoder in = new Decoder(request);
-            return office.order(planner -> planner.drain(in.string(), in.flag())).thenApply(_ -> Actions.EMPTY);
+            return office.order(planner -> planner.drain(in.string(), in.flag()))
+                    .thenApply(_ -> Actions.EMPTY);
         });
     }
 
@@ -52,11 +54,14 @@ final class AdminClient implements ClusterAdmin {
     public CompletableFuture<ClusterStatus> status() {
         Layout asked = layout.get();
         SortedMap<String, NodeStatus> answers = new ConcurrentSkipListMap<>();
-        Stream<String> alive = asked.nodes().values().stream().filter(Layout.Member::alive).map(Layout.Member::name);
+        Stream<String> alive =
+                asked.nodes().values().stream().filter(Layout.Member::alive).map(Layout.Member::name);
         return CompletableFuture.allOf(Stream.concat(Stream.of(localNode), alive)
                         .distinct()
-                        .map(node -> transport.call(node, Actions.FETCH_STATUS, Actions.EMPTY, STATUS_TIMEOUT)
-                                .thenAccept(reply -> answers.put(node, StatusDelta.read(StatusDelta.NOTHING, new Decoder(reply)))))
+                        .map(node -> transport
+                                .call(node, Actions.FETCH_STATUS, Actions.EMPTY, STATUS_TIMEOUT)
+                                .thenAccept(reply ->
+                                        answers.put(node, StatusDelta.read(StatusDelta.NOTHING, new Decoder(reply)))))
                         .toArray(CompletableFuture[]::new))
                 .handle((_, _) -> new ClusterStatus(layout.get(), answers));
     }
@@ -75,13 +80,20 @@ final class AdminClient implements ClusterAdmin {
 
     /** Waits out a change of controller. An order that timed out may have been obeyed, so it is not sent again. */
     private CompletableFuture<Void> order(Transport.Action action, byte[] request, int attemptsLeft) {
-        return transport.call(layout.get().controller(), action, request, ORDER_TIMEOUT).thenRun(() -> {}).exceptionallyCompose(failure -> {
-            if (!(Failures.unwrap(failure) instanceof SluiceException error) || error.status() != 503) return CompletableFuture.failedFuture(failure);
-            if (attemptsLeft <= 1 || (error instanceof UnreachableException unreachable && unreachable.timedOut())) {
-                return CompletableFuture.failedFuture(error.type().equals(NO_CONTROLLER) ? error : noController(error.reason()));
-            }
-            return CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS))
-                    .thenCompose(_ -> order(action, request, attemptsLeft - 1));
-        });
+        return transport
+                .call(layout.get().controller(), action, request, ORDER_TIMEOUT)
+                .thenRun(() -> {})
+                .exceptionallyCompose(failure -> {
+                    if (!(Failures.unwrap(failure) instanceof SluiceException error) || error.status() != 503)
+                        return CompletableFuture.failedFuture(failure);
+                    if (attemptsLeft <= 1
+                            || (error instanceof UnreachableException unreachable && unreachable.timedOut())) {
+                        return CompletableFuture.failedFuture(
+                                error.type().equals(NO_CONTROLLER) ? error : noController(error.reason()));
+                    }
+                    return CompletableFuture.runAsync(
+                                    () -> {}, CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS))
+                            .thenCompose(_ -> order(action, request, attemptsLeft - 1));
+                });
     }
 }

@@ -1,6 +1,7 @@
 package io.sluice.cluster;
 
 import io.sluice.common.Encoder;
+import io.sluice.coordinator.Registration;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-import io.sluice.coordinator.Registration;
-
 /** The side of every node that obeys the controller: it takes layouts and gives reports, on a thread of its own. */
 final class Agent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
@@ -35,7 +34,8 @@ final class Agent implements AutoCloseable {
     private final Transport transport;
     private final AddressBook addresses;
     private final Supplier<NodeStatus> status;
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("cluster-agent").daemon().factory());
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("cluster-agent").daemon().factory());
     private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean nudged = new AtomicBoolean();
     private final AtomicBoolean leaving = new AtomicBoolean();
@@ -55,12 +55,16 @@ final class Agent implements AutoCloseable {
 
     void start() {
         transport.register(Actions.PROBE, (_, probe) -> answer(() -> report(Probe.fromBytes(probe))));
-        transport.register(Actions.FETCH_LAYOUT, (_, _) -> answer(() -> LayoutDelta.whole(layout).toBytes()));
-        transport.register(Actions.FETCH_STATUS, (_, _) -> answer(() -> {
-            Encoder out = new Encoder();
-            StatusDelta.write(StatusDelta.NOTHING, status.get(), out);
-            return out.toBytes();
-        }));
+        transport.register(
+                Actions.FETCH_LAYOUT,
+                (_, _) -> answer(() -> LayoutDelta.whole(layout).toBytes()));
+        transport.register(
+                Actions.FETCH_STATUS,
+                (_, _) -> answer(() -> {
+                    Encoder out = new Encoder();
+                    StatusDelta.write(StatusDelta.NOTHING, status.get(), out);
+                    return out.toBytes();
+                }));
     }
 
     Layout layout() {
@@ -106,7 +110,13 @@ final class Agent implements AutoCloseable {
         nudged.set(false);
         Report base = lastReport != null && lastReport.number() == probe.knownReport() ? lastReport : null;
         long number = lastReport == null ? self.incarnation() : lastReport.number() + 1;
-        lastReport = new Report(number, self, Stamp.of(layout), leaving.get(), addresses.unreachable(), StatusDelta.forController(status.get()));
+        lastReport = new Report(
+                number,
+                self,
+                Stamp.of(layout),
+                leaving.get(),
+                addresses.unreachable(),
+                StatusDelta.forController(status.get()));
         return lastReport.toBytes(base);
     }
 
@@ -116,10 +126,13 @@ final class Agent implements AutoCloseable {
             LayoutDelta delta = LayoutDelta.fromBytes(encoded);
             next = delta.applyTo(next);
             if (!Stamp.of(next).equals(delta.to())) continue;
-            delta.nodes().forEach((name, change) -> change.ifPresent(member -> addresses.put(name, member.transportAddress())));
+            delta.nodes()
+                    .forEach((name, change) ->
+                            change.ifPresent(member -> addresses.put(name, member.transportAddress())));
         }
         if (!Stamp.of(next).isAfter(Stamp.of(layout))) return;
-        if (next.epoch() != layout.epoch()) LOG.info("the controller is [{}], in epoch {}", next.controller(), next.epoch());
+        if (next.epoch() != layout.epoch())
+            LOG.info("the controller is [{}], in epoch {}", next.controller(), next.epoch());
         layout = next;
         for (Consumer<Layout> listener : listeners) {
             try {

@@ -1,14 +1,13 @@
 package io.sluice.cluster;
 
 import io.sluice.catalog.CatalogService;
+import io.sluice.coordinator.Registration;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-
-import io.sluice.coordinator.Registration;
 
 /** This node's part in the cluster: an {@link Agent} that obeys the controller, and the {@link Office} that may make it one. */
 public final class ClusterNode implements ClusterView, AutoCloseable {
@@ -19,9 +18,15 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
     private final ClusterAdmin admin;
 
     /** @param status called a few times a second, on the thread that also runs the layout's listeners */
-    public ClusterNode(ClusterSettings settings, Transport transport, AddressBook addresses, CatalogService catalog, Supplier<NodeStatus> status) {
+    public ClusterNode(
+            ClusterSettings settings,
+            Transport transport,
+            AddressBook addresses,
+            CatalogService catalog,
+            Supplier<NodeStatus> status) {
         long incarnation = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
-        var self = new Registration(settings.name(), settings.zone(), settings.httpUrl(), settings.transportAddress(), incarnation);
+        var self = new Registration(
+                settings.name(), settings.zone(), settings.httpUrl(), settings.transportAddress(), incarnation);
         this.name = settings.name();
         this.transport = transport;
         this.agent = new Agent(self, transport, addresses, status);

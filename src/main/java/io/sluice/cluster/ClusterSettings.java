@@ -1,8 +1,7 @@
 package io.sluice.cluster;
 
-import io.sluice.transport.HostAndPort;
-
 import io.sluice.security.Security;
+import io.sluice.transport.HostAndPort;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ public record ClusterSettings(
                             + name + "]");
         }
         HostAndPort.parse(transportAddress);
-if (!(storeRps >= 0))
+        if (!(storeRps >= 0))
             throw new IllegalArgumentException("the store's request cap must be 0 or more, was " + storeRps);
         if (replaceAfter.isNegative())
             throw new IllegalArgumentException("the time before an absent node is replaced is negative");

@@ -1,5 +1,9 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.Layout.Assignment;
+import io.sluice.cluster.Layout.Member;
+import io.sluice.cluster.NodeStatus.CopyStatus;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
 import java.util.LinkedHashMap;
@@ -11,11 +15,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.cluster.Layout.Assignment;
-import io.sluice.cluster.Layout.Member;
-import io.sluice.cluster.NodeStatus.CopyStatus;
-import io.sluice.cluster.NodeStatus.PrimaryStatus;
 
 /** The nodes, groups and shards that the {@link Planner} works on, and which of them need its attention. */
 final class ClusterState {
@@ -57,7 +56,9 @@ final class ClusterState {
             CopyStatus copy = node.copies.get(shard.id);
             PrimaryStatus primary = node.primaries.get(shard.id);
             if (copy != null) {
-                shard.highestTerm = Math.max(shard.highestTerm, Math.max(copy.applied().term(), copy.latest().term()));
+                shard.highestTerm = Math.max(
+                        shard.highestTerm,
+                        Math.max(copy.applied().term(), copy.latest().term()));
                 if (copy.serving()) shard.sizeBytes = copy.sizeBytes();
             }
             if (primary != null) shard.highestTerm = Math.max(shard.highestTerm, primary.term());
@@ -72,7 +73,8 @@ final class ClusterState {
         touch(node);
         List.copyOf(node.assigned).forEach(shard -> shard.dropCopy(node));
         for (ShardState shard : List.copyOf(node.intended)) {
-            shard.setGoal(shard.goal().stream().filter(other -> !other.equals(node)).toList());
+            shard.setGoal(
+                    shard.goal().stream().filter(other -> !other.equals(node)).toList());
         }
         if (node.group != null) node.group.unseat(node);
         nodes.remove(node.name);
@@ -87,7 +89,9 @@ final class ClusterState {
     }
 
     private static <T> boolean differ(@Nullable T one, @Nullable T other, Function<T, Object> aspect) {
-        return one == null || other == null ? (one == null) != (other == null) : !aspect.apply(one).equals(aspect.apply(other));
+        return one == null || other == null
+                ? (one == null) != (other == null)
+                : !aspect.apply(one).equals(aspect.apply(other));
     }
 
     private void restore(Member member, long nowMillis) {
@@ -116,7 +120,8 @@ final class ClusterState {
         shard.orderedAtMillis = nowMillis;
         shard.pin = assignment.goal().pin();
         shard.setGoal(assignment.goal().copies().stream().map(this::node).toList());
-        if (assignment.goal().group() != 0) shard.moveHome(groups.withId(assignment.goal().group()));
+        if (assignment.goal().group() != 0)
+            shard.moveHome(groups.withId(assignment.goal().group()));
         shards.put(id, shard);
         unsettled.add(shard);
     }

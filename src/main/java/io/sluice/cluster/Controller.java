@@ -4,6 +4,8 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.common.ShardId;
+import io.sluice.coordinator.Membership;
+import io.sluice.coordinator.Registration;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import java.time.Duration;
@@ -20,9 +22,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.sluice.coordinator.Membership;
-import io.sluice.coordinator.Registration;
 
 /**
  * One term of office as controller: it finds the newest layout, then feeds the {@link Planner} and sends out what it decides.
@@ -72,7 +71,14 @@ final class Controller implements Prober.Listener {
     /** The nodes that have reported since they were last gone, with the run of their process that did. */
     private final Map<String, Long> incarnations = new HashMap<>();
 
-    Controller(ClusterSettings settings, Layout known, Transport transport, AddressBook addresses, CatalogService catalog, Membership membership, ScheduledExecutorService scheduler) {
+    Controller(
+            ClusterSettings settings,
+            Layout known,
+            Transport transport,
+            AddressBook addresses,
+            CatalogService catalog,
+            Membership membership,
+            ScheduledExecutorService scheduler) {
         this.settings = settings;
         this.transport = transport;
         this.catalog = catalog;
@@ -85,7 +91,8 @@ final class Controller implements Prober.Listener {
     }
 
     /** Null while it is in office. */
-    @Nullable Outcome outcome() {
+    @Nullable
+    Outcome outcome() {
         return outcome;
     }
 
@@ -172,16 +179,20 @@ final class Controller implements Prober.Listener {
     private void forgetStrangers() {
         if (planner == null) return;
         Layout layout = planner.layout();
-        prober.retain(node -> layout.nodes().containsKey(node) || lastRegistered.containsKey(node) || node.equals(settings.name()));
+        prober.retain(node ->
+                layout.nodes().containsKey(node) || lastRegistered.containsKey(node) || node.equals(settings.name()));
     }
 
     private void refreshCatalog() {
         if (catalogIsFresh || clock.nowMillis() < catalogRetryAtMillis) return;
         catalogRetryAtMillis = clock.nowMillis() + CATALOG_RETRY_MILLIS;
-        catalog.refresh().thenRunAsync(() -> {
-            catalogIsFresh = true;
-            tick();
-        }, this::execute);
+        catalog.refresh()
+                .thenRunAsync(
+                        () -> {
+                            catalogIsFresh = true;
+                            tick();
+                        },
+                        this::execute);
     }
 
     private void gather() {
@@ -202,20 +213,27 @@ final class Controller implements Prober.Listener {
 
     private void fetchLayoutOf(String node) {
         fetching = true;
-        transport.call(node, Actions.FETCH_LAYOUT, Actions.EMPTY, FETCH_TIMEOUT).whenCompleteAsync((bytes, failure) -> {
-            if (failure == null) inherited = LayoutDelta.fromBytes(bytes).applyTo(inherited);
-            watchMembersOf(inherited);
-            takeOffice();
-        }, this::execute);
+        transport
+                .call(node, Actions.FETCH_LAYOUT, Actions.EMPTY, FETCH_TIMEOUT)
+                .whenCompleteAsync(
+                        (bytes, failure) -> {
+                            if (failure == null)
+                                inherited = LayoutDelta.fromBytes(bytes).applyTo(inherited);
+                            watchMembersOf(inherited);
+                            takeOffice();
+                        },
+                        this::execute);
     }
 
     /** The wall clock only makes it likely that this epoch also outranks the nodes that did not answer. */
     private void takeOffice() {
         List<Report> reports = prober.reports();
-        long highest = reports.stream().mapToLong(report -> report.layout().epoch()).reduce(inherited.epoch(), Math::max);
+        long highest =
+                reports.stream().mapToLong(report -> report.layout().epoch()).reduce(inherited.epoch(), Math::max);
         epoch = Math.max(highest + 1, System.currentTimeMillis());
         LOG.info("taking office as controller in epoch {}, with {} nodes answering", epoch, reports.size());
-        Planner fresh = new Planner(settings.name(), epoch, inherited, settings.storeRps(), settings.replaceAfter(), clock.nowMillis());
+        Planner fresh = new Planner(
+                settings.name(), epoch, inherited, settings.storeRps(), settings.replaceAfter(), clock.nowMillis());
         reports.forEach(report -> feed(fresh, report));
         planner = fresh;
         plan();
@@ -239,10 +257,13 @@ final class Controller implements Prober.Listener {
         if (planScheduled) return;
         planScheduled = true;
         long waitMillis = plannedAtMillis + incarnations.size() / NODES_PER_MILLI_BETWEEN_PLANS - clock.nowMillis();
-        scheduler.schedule(() -> runInOffice(() -> {
-            planScheduled = false;
-            plan();
-        }), waitMillis, TimeUnit.MILLISECONDS);
+        scheduler.schedule(
+                () -> runInOffice(() -> {
+                    planScheduled = false;
+                    plan();
+                }),
+                waitMillis,
+                TimeUnit.MILLISECONDS);
     }
 
     private void plan() {
@@ -272,7 +293,8 @@ final class Controller implements Prober.Listener {
         if (!catalogIsFresh || current.version() == catalogVersion) return;
         catalogVersion = current.version();
         SortedMap<ShardId, Integer> replicas = new TreeMap<>();
-        for (IndexMetadata index : current.indices().values()) index.shardIds().forEach(id -> replicas.put(id, index.replicas()));
+        for (IndexMetadata index : current.indices().values())
+            index.shardIds().forEach(id -> replicas.put(id, index.replicas()));
         target.onCatalog(replicas);
     }
 }

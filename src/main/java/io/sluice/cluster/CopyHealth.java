@@ -1,9 +1,8 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.common.CheckpointId;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.cluster.NodeStatus.CopyStatus;
 
 /** How long a copy that is not serving has gone without progress. */
 record CopyHealth(long bytesFetched, CheckpointId applied, boolean failed, long sinceMillis) {

@@ -1,11 +1,10 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.NodeStatus.PrimaryState;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-
-import io.sluice.cluster.NodeStatus.PrimaryState;
 
 /**
  * Adds and drops replicas until each shard is at its goal. A missing copy is added at once. A copy that only moves waits its
@@ -24,7 +23,8 @@ final class CopySteps {
         if (shard.goal().isEmpty()) return;
         dropSurplus(shard);
         for (NodeState node : shard.goal()) {
-            if (node.isPresent() && !node.holds(shard) && (isUrgent(shard) || isTurnOf(shard, node, nodeCount))) shard.addReplica(node);
+            if (node.isPresent() && !node.holds(shard) && (isUrgent(shard) || isTurnOf(shard, node, nodeCount)))
+                shard.addReplica(node);
         }
         if (shard.copies().size() > shard.goal().size()) moving.add(shard);
         else moving.remove(shard);
@@ -37,7 +37,8 @@ final class CopySteps {
     /** No copy is to blame while the shard has no primary, or while no copy at all can serve. */
     private static void shunHopeless(ShardState shard, long nowMillis) {
         List<NodeState> copies = shard.copies();
-        boolean othersManage = shard.isIn(PrimaryState.ACTIVE) && copies.stream().anyMatch(node -> node.serves(shard));
+        boolean othersManage =
+                shard.isIn(PrimaryState.ACTIVE) && copies.stream().anyMatch(node -> node.serves(shard));
         for (NodeState node : copies) {
             CopyHealth health = CopyHealth.observe(shard.ailing.remove(node), node.copies.get(shard.id), nowMillis);
             if (!node.alive || node.serves(shard) || !(othersManage || health.failed())) continue;
@@ -50,9 +51,11 @@ final class CopySteps {
         int stillNeeded = Group.count(shard.goal(), node -> node.alive && !node.serves(shard));
         List<NodeState> bestFirst = shard.replicas.stream()
                 .filter(node -> !shard.goal().contains(node) && !node.equals(shard.releasing))
-                .sorted(Comparator.comparing((NodeState node) -> !node.serves(shard)).thenComparing(shard.loading::contains))
+                .sorted(Comparator.comparing((NodeState node) -> !node.serves(shard))
+                        .thenComparing(shard.loading::contains))
                 .toList();
-        if (shard.goal().stream().noneMatch(node -> node.serves(shard))) stillNeeded = shard.goal().size();
+        if (shard.goal().stream().noneMatch(node -> node.serves(shard)))
+            stillNeeded = shard.goal().size();
         for (int i = 0; i < bestFirst.size(); i++) {
             NodeState node = bestFirst.get(i);
             if (i >= stillNeeded || (shard.shuns(node) && !node.serves(shard))) shard.dropCopy(node);
@@ -60,7 +63,9 @@ final class CopySteps {
     }
 
     private static boolean isUrgent(ShardState shard) {
-        return shard.copies().size() < shard.goal().size() || shard.pin != Layout.Pin.NONE || (shard.primary != null && shard.primary.leaving);
+        return shard.copies().size() < shard.goal().size()
+                || shard.pin != Layout.Pin.NONE
+                || (shard.primary != null && shard.primary.leaving);
     }
 
     private boolean isTurnOf(ShardState shard, NodeState target, int nodeCount) {

@@ -36,7 +36,7 @@ final class FailureDetector {
     }
 
     private final Map<String, Contact> contacts = new TreeMap<>();
-private boolean suspects;
+    private boolean suspects;
 
     /** Starts to watch a node, which is taken to be alive or gone until it shows otherwise. */
     void watch(String node, boolean alive, long nowMillis) {
@@ -63,7 +63,7 @@ private boolean suspects;
     boolean onRefusal(String node, long nowMillis) {
         Contact contact = Objects.requireNonNull(contacts.get(node));
         suspects |= !contact.gone;
-if (contact.refusals++ > 0) return false;
+        if (contact.refusals++ > 0) return false;
         contact.firstRefusedAtMillis = nowMillis;
         return !contact.gone;
     }
@@ -77,29 +77,39 @@ if (contact.refusals++ > 0) return false;
         List<String> convicted = new ArrayList<>();
         contacts.forEach((node, contact) -> {
             if (contact.gone || !(contact.refuses() || nowMillis - contact.heardAtMillis >= SILENCE_MILLIS)) return;
-            if ((registered != null && !registered.contains(node)) || hasWitnesses(contact, registered != null)) convicted.add(node);
+            if ((registered != null && !registered.contains(node)) || hasWitnesses(contact, registered != null))
+                convicted.add(node);
         });
         convicted.forEach(node -> Objects.requireNonNull(contacts.get(node)).gone = true);
         suspects = count(contact -> !contact.gone && contact.refusals > 0) > 0;
-return convicted;
+        return convicted;
     }
 
     /** Whether a node refuses connections and only waits for witnesses. */
-boolean hasSuspects() { return suspects; }
+    boolean hasSuspects() {
+        return suspects;
+    }
 
-/** Without the coordinator's backing, a controller may act only while this holds, or two could fight over the shards. */
+    /** Without the coordinator's backing, a controller may act only while this holds, or two could fight over the shards. */
     boolean hearsMajority(long nowMillis) {
-        return 2 * count(contact -> contact.refusals == 0 && !contact.gone && nowMillis - contact.heardAtMillis < SILENCE_MILLIS) > contacts.size();
+        return 2
+                        * count(contact -> contact.refusals == 0
+                                && !contact.gone
+                                && nowMillis - contact.heardAtMillis < SILENCE_MILLIS)
+                > contacts.size();
     }
 
     /** Whether most nodes have been out of reach for longer than the coordinator takes to drop a dead one. */
     boolean isCutOff(long nowMillis) {
-        return 2 * count(contact -> !contact.gone && nowMillis - contact.heardAtMillis >= CUT_OFF_MILLIS) > count(contact -> !contact.gone);
+        return 2 * count(contact -> !contact.gone && nowMillis - contact.heardAtMillis >= CUT_OFF_MILLIS)
+                > count(contact -> !contact.gone);
     }
 
     /** The controller's own node is one of the contacts, and always answers. */
     private boolean hasWitnesses(Contact suspect, boolean backed) {
-        long since = suspect.refuses() ? suspect.firstRefusedAtMillis : suspect.heardAtMillis + SILENCE_MILLIS - WITNESS_WINDOW_MILLIS;
+        long since = suspect.refuses()
+                ? suspect.firstRefusedAtMillis
+                : suspect.heardAtMillis + SILENCE_MILLIS - WITNESS_WINDOW_MILLIS;
         int witnesses = count(contact -> contact.answeredProbeSentAtMillis >= since && contact.refusals == 0);
         if (!backed) return 2 * witnesses > contacts.size();
         return 2 * witnesses >= count(contact -> !contact.gone) || (suspect.refuses() && witnesses > 1);

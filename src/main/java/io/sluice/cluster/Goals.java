@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.Layout.Pin;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -10,8 +11,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.cluster.Layout.Pin;
 
 /**
  * Chooses the nodes for each shard of one group: the writer, then other members, then nodes borrowed from other groups. The
@@ -45,7 +44,8 @@ final class Goals {
         return group.members.stream()
                 .filter(node -> !node.equals(writer))
                 .min(Comparator.comparing((NodeState node) -> node.zone.equals(writer.zone))
-                        .thenComparingInt(node -> -Group.count(group.shards, shard -> shard.wantedReplicas > 1 && node.intended.contains(shard)))
+                        .thenComparingInt(node -> -Group.count(
+                                group.shards, shard -> shard.wantedReplicas > 1 && node.intended.contains(shard)))
                         .thenComparingInt(node -> -Group.count(group.shards, node::stores))
                         .thenComparing(node -> node.controller)
                         .thenComparing(node -> node.name))
@@ -65,13 +65,15 @@ final class Goals {
         // The order of replicas means nothing, and changing it would send a new layout.
         chosen.subList(1, chosen.size()).sort(Comparator.comparing(node -> node.name));
         shard.setGoal(chosen);
-        if (shard.pin == Pin.NONE) chosen.stream().filter(node -> !isMember(node)).forEach(borrowed::add);
+        if (shard.pin == Pin.NONE)
+            chosen.stream().filter(node -> !isMember(node)).forEach(borrowed::add);
     }
 
     private @Nullable NodeState choosePrimary(ShardState shard, boolean stayPut) {
         Predicate<NodeState> canLead = node -> node.isFit() && !shard.shuns(node) && node.hasRoomFor(shard);
         if (shard.pin == Pin.COPIES_AND_PRIMARY) {
-            if (!shard.goal().isEmpty() && canLead.test(shard.goal().getFirst())) return shard.goal().getFirst();
+            if (!shard.goal().isEmpty() && canLead.test(shard.goal().getFirst()))
+                return shard.goal().getFirst();
             shard.pin = Pin.COPIES;
         }
         NodeState writer = group.writer != null && canLead.test(group.writer) ? group.writer : null;
@@ -84,7 +86,9 @@ final class Goals {
                 .thenComparingInt(node -> node.intended.size())
                 .thenComparing(node -> node.name);
         NodeState current = shard.primary;
-        return shard.involved().stream().filter(canLead).min(preference)
+        return shard.involved().stream()
+                .filter(canLead)
+                .min(preference)
                 .or(() -> Optional.ofNullable(writer))
                 .or(() -> everyNode.stream().filter(canLead).min(preference))
                 // A poor primary is better than none.
@@ -120,7 +124,10 @@ final class Goals {
         boolean moved = true;
         while (moved) {
             moved = false;
-            List<NodeState> byLoad = group.members.stream().filter(node -> !node.isWriter()).sorted(Comparator.comparingInt(this::load)).toList();
+            List<NodeState> byLoad = group.members.stream()
+                    .filter(node -> !node.isWriter())
+                    .sorted(Comparator.comparingInt(this::load))
+                    .toList();
             for (NodeState light : byLoad) {
                 for (NodeState heavy : byLoad.reversed()) {
                     if (load(heavy) - load(light) >= 2) moved |= shiftOneReplica(heavy, light);
@@ -131,7 +138,9 @@ final class Goals {
 
     private boolean shiftOneReplica(NodeState from, NodeState to) {
         for (ShardState shard : group.shards) {
-            if (shard.pin != Pin.NONE || shard.goal().indexOf(from) < 1 || shard.goal().contains(to)) continue;
+            if (shard.pin != Pin.NONE
+                    || shard.goal().indexOf(from) < 1
+                    || shard.goal().contains(to)) continue;
             if ((shard.wantedReplicas > 1 && from.equals(deputy)) || shard.shuns(to) || !canHold(to, shard)) continue;
             List<NodeState> goal = new ArrayList<>(shard.goal());
             goal.remove(from);

@@ -20,7 +20,8 @@ final class Group {
     final Set<ShardState> shards = new LinkedHashSet<>();
     private final Map<String, Integer> shardsByIndex = new HashMap<>();
 
-    @Nullable NodeState writer;
+    @Nullable
+    NodeState writer;
     /** Whether its writer and its shards' goals need another look. */
     boolean stale = true;
 

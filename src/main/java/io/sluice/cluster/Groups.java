@@ -32,7 +32,8 @@ final class Groups {
     }
 
     /** Every group in turn, or null if there is none. */
-    @Nullable Group after(int id) {
+    @Nullable
+    Group after(int id) {
         var next = byId.higherEntry(id);
         if (next == null) next = byId.firstEntry();
         return next == null ? null : next.getValue();
@@ -42,14 +43,17 @@ final class Groups {
     void seat(List<NodeState> nodes) {
         List.copyOf(all()).stream().filter(group -> group.members.isEmpty()).forEach(this::dissolve);
         while (byId.size() > Math.ceilDiv(nodes.size(), Group.SIZE)) {
-            dissolve(Collections.min(all(), Comparator.comparingInt((Group group) -> Group.count(group.members, node -> node.alive))
-                    .thenComparing(group -> group.shards.size())));
+            dissolve(Collections.min(
+                    all(),
+                    Comparator.comparingInt((Group group) -> Group.count(group.members, node -> node.alive))
+                            .thenComparing(group -> group.shards.size())));
         }
         if (nodes.isEmpty()) return;
         while (byId.size() < Math.max(1, nodes.size() / Group.SIZE)) create();
         nodes.stream()
                 .filter(node -> node.group == null)
-                .sorted(Comparator.comparing((NodeState node) -> node.stored.isEmpty()).thenComparing(node -> node.zone))
+                .sorted(Comparator.comparing((NodeState node) -> node.stored.isEmpty())
+                        .thenComparing(node -> node.zone))
                 .forEach(node -> bestFor(node).seat(node));
         evenOut();
         mixZones(nodes.stream().map(node -> node.zone).distinct().count());
@@ -60,9 +64,14 @@ final class Groups {
         List.copyOf(all()).forEach(this::dissolve);
         Map<ShardId, List<NodeState>> holders = new HashMap<>();
         for (NodeState node : nodes) {
-            node.stored.stream().filter(shards::contains).forEach(shard -> holders.computeIfAbsent(shard, _ -> new ArrayList<>()).add(node));
+            node.stored.stream()
+                    .filter(shards::contains)
+                    .forEach(shard -> holders.computeIfAbsent(shard, _ -> new ArrayList<>())
+                            .add(node));
         }
-        List<NodeState> fullestFirst = nodes.stream().sorted(Comparator.comparingInt(node -> -node.stored.size())).toList();
+        List<NodeState> fullestFirst = nodes.stream()
+                .sorted(Comparator.comparingInt(node -> -node.stored.size()))
+                .toList();
         for (NodeState seed : fullestFirst) {
             if (seed.group != null || byId.size() >= Math.ceilDiv(nodes.size(), Group.SIZE)) continue;
             if (seed.stored.stream().noneMatch(holders::containsKey)) continue;
@@ -92,10 +101,12 @@ final class Groups {
     }
 
     private Group bestFor(NodeState node) {
-        return Collections.min(all(), Comparator.comparing((Group group) -> group.members.size() >= Group.SIZE)
-                .thenComparingInt(group -> node.stored.isEmpty() ? 0 : -Group.count(group.shards, node::stores))
-                .thenComparingInt(group -> group.members.size())
-                .thenComparingInt(group -> group.membersIn(node.zone)));
+        return Collections.min(
+                all(),
+                Comparator.comparing((Group group) -> group.members.size() >= Group.SIZE)
+                        .thenComparingInt(group -> node.stored.isEmpty() ? 0 : -Group.count(group.shards, node::stores))
+                        .thenComparingInt(group -> group.members.size())
+                        .thenComparingInt(group -> group.membersIn(node.zone)));
     }
 
     /** A whole group gives up a member only to one that is down to its last. */
@@ -107,7 +118,8 @@ final class Groups {
             int gap = large.members.size() - small.members.size();
             if (gap < (large.members.size() > Group.SIZE ? 2 : 3)) return;
             Optional<NodeState> spare = movable(large)
-                    .min(Comparator.comparingInt((NodeState node) -> small.membersIn(node.zone) - large.membersIn(node.zone))
+                    .min(Comparator.comparingInt(
+                                    (NodeState node) -> small.membersIn(node.zone) - large.membersIn(node.zone))
                             .thenComparingInt(node -> node.assigned.size()));
             if (spare.isEmpty()) return;
             small.seat(spare.get());
@@ -118,8 +130,10 @@ final class Groups {
     private void mixZones(long zones) {
         for (Group group : all()) {
             boolean improved = true;
-            while (improved && group.members.stream().map(node -> node.zone).distinct().count() < zones) {
-                improved = movable(group).filter(node -> group.membersIn(node.zone) > 1).toList().stream().anyMatch(node -> swapAway(node, group));
+            while (improved
+                    && group.members.stream().map(node -> node.zone).distinct().count() < zones) {
+                improved = movable(group).filter(node -> group.membersIn(node.zone) > 1).toList().stream()
+                        .anyMatch(node -> swapAway(node, group));
             }
         }
     }
@@ -129,9 +143,8 @@ final class Groups {
             Optional<NodeState> partner = movable(other)
                     .filter(candidate -> from.membersIn(candidate.zone) == 0)
                     .filter(candidate -> other.membersIn(candidate.zone) > 1 || other.membersIn(node.zone) == 0)
-                    
                     .findFirst();
-            if (partner.isEmpty() ) continue;
+            if (partner.isEmpty()) continue;
             from.seat(partner.get());
             other.seat(node);
             return true;

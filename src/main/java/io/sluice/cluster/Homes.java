@@ -19,21 +19,28 @@ final class Homes {
                 .thenComparingInt(group -> group.siblingsOf(shard));
         Group best = Collections.min(groups, preference);
         if (!best.hasRoomFor(shard)) {
-            best = groups.stream().filter(group -> group.hasRoomFor(shard)).min(preference).orElse(best);
+            best = groups.stream()
+                    .filter(group -> group.hasRoomFor(shard))
+                    .min(preference)
+                    .orElse(best);
         }
         shard.moveHome(best);
     }
 
     /** This only changes goals. {@link CopySteps} sets the pace at which copies follow. */
     static void balance(Collection<Group> groups) {
-        Comparator<Group> byLoad = Comparator.comparingInt((Group group) -> group.shards.size()).thenComparingInt(group -> group.id);
-        List<Group> givers = new ArrayList<>(groups.stream().filter(Group::isCalm).toList());
+        Comparator<Group> byLoad =
+                Comparator.comparingInt((Group group) -> group.shards.size()).thenComparingInt(group -> group.id);
+        List<Group> givers =
+                new ArrayList<>(groups.stream().filter(Group::isCalm).toList());
         List<Group> takers = new ArrayList<>(givers);
         while (!givers.isEmpty() && !takers.isEmpty()) {
             Group heavy = Collections.max(givers, byLoad);
             Group light = Collections.min(takers, byLoad);
             if (heavy.shards.size() - light.shards.size() < 2) return;
-            List<ShardState> movable = heavy.shards.stream().filter(shard -> shard.pin == Layout.Pin.NONE).toList();
+            List<ShardState> movable = heavy.shards.stream()
+                    .filter(shard -> shard.pin == Layout.Pin.NONE)
+                    .toList();
             Optional<ShardState> cheapest = movable.stream()
                     .filter(light::hasRoomFor)
                     .min(Comparator.comparingInt((ShardState shard) -> copiesIn(heavy, shard) - copiesIn(light, shard))

@@ -38,28 +38,40 @@ public record Layout(
             String transportAddress,
             boolean alive,
             boolean draining,
-            double requestShare, Seat seat) {
-/** A node in no group. */
-public Member(String name, String zone, String httpUrl, String transportAddress, boolean alive, boolean draining, double requestShare) {
-this(name, zone, httpUrl, transportAddress, alive, draining, requestShare, Seat.NONE); }
-}
+            double requestShare,
+            Seat seat) {
+        /** A node in no group. */
+        public Member(
+                String name,
+                String zone,
+                String httpUrl,
+                String transportAddress,
+                boolean alive,
+                boolean draining,
+                double requestShare) {
+            this(name, zone, httpUrl, transportAddress, alive, draining, requestShare, Seat.NONE);
+        }
+    }
 
-/** A node's group, numbered from 1, and whether it is that group's writer. Only the next controller needs it. */
-public record Seat(int group, boolean writer) {
-public static final Seat NONE = new Seat(0, false);
-}
+    /** A node's group, numbered from 1, and whether it is that group's writer. Only the next controller needs it. */
+    public record Seat(int group, boolean writer) {
+        public static final Seat NONE = new Seat(0, false);
+    }
 
-/**
- * Where a shard is heading. Only the next controller needs it.
- *
- * @param replicas how many its index asks for
- * @param copies the nodes that should end up with a copy, the primary's first
- */
-public record Goal(int group, int replicas, List<String> copies, Pin pin) {}
+    /**
+     * Where a shard is heading. Only the next controller needs it.
+     *
+     * @param replicas how many its index asks for
+     * @param copies the nodes that should end up with a copy, the primary's first
+     */
+    public record Goal(int group, int replicas, List<String> copies, Pin pin) {}
 
-/** What an operator's move has fixed in place. */
-public enum Pin { NONE, COPIES, COPIES_AND_PRIMARY }
-
+    /** What an operator's move has fixed in place. */
+    public enum Pin {
+        NONE,
+        COPIES,
+        COPIES_AND_PRIMARY
+    }
 
     /**
      * Where one shard belongs.
@@ -77,11 +89,17 @@ public enum Pin { NONE, COPIES, COPIES_AND_PRIMARY }
             long replacesTerm,
             boolean handOver,
             List<String> replicas,
-            List<String> loading, Goal goal) {
-/** A shard that is where it should be, and in no group. */
-public Assignment(@Nullable String primary, long replacesTerm, boolean handOver, List<String> replicas, List<String> loading) {
-this(primary, replacesTerm, handOver, replicas, loading, new Goal(0, replicas.size(), List.of(), Pin.NONE)); }
-
+            List<String> loading,
+            Goal goal) {
+        /** A shard that is where it should be, and in no group. */
+        public Assignment(
+                @Nullable String primary,
+                long replacesTerm,
+                boolean handOver,
+                List<String> replicas,
+                List<String> loading) {
+            this(primary, replacesTerm, handOver, replicas, loading, new Goal(0, replicas.size(), List.of(), Pin.NONE));
+        }
 
         /** Every node with a copy, the primary's first. */
         public List<String> copies() {

@@ -1,5 +1,7 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.Layout.Assignment;
+import io.sluice.cluster.Layout.Member;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.common.ShardId;
@@ -9,29 +11,37 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 
-import io.sluice.cluster.Layout.Assignment;
-import io.sluice.cluster.Layout.Member;
-
 /**
  * The change from one layout to another. An empty value removes its key. A change from {@link Layout#NONE} is a whole layout,
  * which may replace any older one.
  */
-public record LayoutDelta(Stamp from, Stamp to, String controller, SortedMap<String, Optional<Member>> nodes, SortedMap<ShardId, Optional<Assignment>> shards) {
+public record LayoutDelta(
+        Stamp from,
+        Stamp to,
+        String controller,
+        SortedMap<String, Optional<Member>> nodes,
+        SortedMap<ShardId, Optional<Assignment>> shards) {
     static LayoutDelta whole(Layout layout) {
-        return new LayoutDelta(Stamp.NONE, Stamp.of(layout), layout.controller(), present(layout.nodes()), present(layout.shards()));
+        return new LayoutDelta(
+                Stamp.NONE, Stamp.of(layout), layout.controller(), present(layout.nodes()), present(layout.shards()));
     }
 
     /** Returns the same layout if this change is not newer, or does not start from it. */
     Layout applyTo(Layout layout) {
         Layout base = from.equals(Stamp.NONE) ? Layout.NONE : layout;
         if (!to.isAfter(Stamp.of(layout)) || !from.equals(Stamp.of(base))) return layout;
-        return new Layout(to.epoch(), to.version(), controller, apply(base.nodes(), nodes), apply(base.shards(), shards));
+        return new Layout(
+                to.epoch(), to.version(), controller, apply(base.nodes(), nodes), apply(base.shards(), shards));
     }
 
     static LayoutDelta fromBytes(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new LayoutDelta(Stamp.readFrom(in), Stamp.readFrom(in), in.string(),
-                readChanges(in, Decoder::string, LayoutDelta::readMember), readChanges(in, ShardId::readFrom, LayoutDelta::readAssignment));
+        return new LayoutDelta(
+                Stamp.readFrom(in),
+                Stamp.readFrom(in),
+                in.string(),
+                readChanges(in, Decoder::string, LayoutDelta::readMember),
+                readChanges(in, ShardId::readFrom, LayoutDelta::readAssignment));
     }
 
     public byte[] toBytes() {
@@ -39,7 +49,10 @@ public record LayoutDelta(Stamp from, Stamp to, String controller, SortedMap<Str
         from.writeTo(out);
         to.writeTo(out);
         out.string(controller);
-        out.list(nodes.entrySet(), (change, _) -> out.string(change.getKey()).optional(change.getValue().orElse(null), LayoutDelta::write));
+        out.list(
+                nodes.entrySet(),
+                (change, _) ->
+                        out.string(change.getKey()).optional(change.getValue().orElse(null), LayoutDelta::write));
         out.list(shards.entrySet(), (change, _) -> {
             change.getKey().writeTo(out);
             out.optional(change.getValue().orElse(null), LayoutDelta::write);
@@ -60,9 +73,11 @@ public record LayoutDelta(Stamp from, Stamp to, String controller, SortedMap<Str
         return Collections.unmodifiableSortedMap(next);
     }
 
-    private static <K, V> SortedMap<K, Optional<V>> readChanges(Decoder in, Function<Decoder, K> key, Function<Decoder, V> value) {
+    private static <K, V> SortedMap<K, Optional<V>> readChanges(
+            Decoder in, Function<Decoder, K> key, Function<Decoder, V> value) {
         SortedMap<K, Optional<V>> changes = new TreeMap<>();
-        for (int left = in.count(); left > 0; left--) changes.put(key.apply(in), Optional.ofNullable(in.optional(value)));
+        for (int left = in.count(); left > 0; left--)
+            changes.put(key.apply(in), Optional.ofNullable(in.optional(value)));
         return changes;
     }
 
@@ -73,18 +88,36 @@ public record LayoutDelta(Stamp from, Stamp to, String controller, SortedMap<Str
     }
 
     private static Member readMember(Decoder in) {
-        return new Member(in.string(), in.string(), in.string(), in.string(), in.flag(), in.flag(), Double.longBitsToDouble(in.fixedLong()), new Layout.Seat(in.count(), in.flag()));
+        return new Member(
+                in.string(),
+                in.string(),
+                in.string(),
+                in.string(),
+                in.flag(),
+                in.flag(),
+                Double.longBitsToDouble(in.fixedLong()),
+                new Layout.Seat(in.count(), in.flag()));
     }
 
     private static void write(Assignment assignment, Encoder out) {
-        out.optionalString(assignment.primary()).number(assignment.replacesTerm()).flag(assignment.handOver());
+        out.optionalString(assignment.primary())
+                .number(assignment.replacesTerm())
+                .flag(assignment.handOver());
         out.strings(assignment.replicas()).strings(assignment.loading());
         Layout.Goal goal = assignment.goal();
-        out.number(goal.group()).number(goal.replicas()).strings(goal.copies()).number(goal.pin().ordinal());
+        out.number(goal.group())
+                .number(goal.replicas())
+                .strings(goal.copies())
+                .number(goal.pin().ordinal());
     }
 
     private static Assignment readAssignment(Decoder in) {
-        return new Assignment(in.optionalString(), in.number(), in.flag(), in.strings(), in.strings(),
+        return new Assignment(
+                in.optionalString(),
+                in.number(),
+                in.flag(),
+                in.strings(),
+                in.strings(),
                 new Layout.Goal(in.count(), in.count(), in.strings(), in.choice(Layout.Pin.values())));
     }
 }

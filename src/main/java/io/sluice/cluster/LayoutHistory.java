@@ -29,7 +29,10 @@ final class LayoutHistory {
     List<byte[]> since(Stamp stamp) {
         if (!isAheadOf(stamp)) return List.of();
         if (!stamp.equals(Stamp.NONE)) {
-            List<byte[]> missed = changes.stream().dropWhile(change -> !change.from().equals(stamp)).map(Change::encoded).toList();
+            List<byte[]> missed = changes.stream()
+                    .dropWhile(change -> !change.from().equals(stamp))
+                    .map(Change::encoded)
+                    .toList();
             if (!missed.isEmpty()) return missed;
         }
         if (whole == null) whole = LayoutDelta.whole(layout).toBytes();

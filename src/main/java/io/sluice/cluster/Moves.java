@@ -1,11 +1,10 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.Layout.Pin;
 import io.sluice.common.SluiceException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-
-import io.sluice.cluster.Layout.Pin;
 
 /** Turns an operator's move into a goal that stays. */
 final class Moves {
@@ -20,7 +19,9 @@ final class Moves {
         refuseIf(primary && to.troubled, "node [" + to.name + "] is cut off from the store or from other nodes");
         refuseIf(!primary && to.holds(shard), "node [" + to.name + "] already has a copy of that shard");
         refuseIf(shard.shuns(to), "a copy of that shard failed on node [" + to.name + "] in the last two minutes");
-        refuseIf(!to.hasRoomFor(shard), "node [" + to.name + "] has too little free disk for " + shard.sizeBytes + " bytes");
+        refuseIf(
+                !to.hasRoomFor(shard),
+                "node [" + to.name + "] has too little free disk for " + shard.sizeBytes + " bytes");
         // The operator is looking at where the copies are, unless an earlier move of theirs is still under way.
         List<NodeState> goal = new ArrayList<>(shard.pin == Pin.NONE ? shard.copies() : shard.goal());
         refuseIf(!goal.contains(from), "the copy on node [" + from.name + "] is already being moved");

@@ -1,13 +1,12 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.NodeStatus.CopyStatus;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.common.ShardId;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.cluster.NodeStatus.CopyStatus;
-import io.sluice.cluster.NodeStatus.PrimaryStatus;
 
 /** What the {@link Planner} knows about one node. */
 final class NodeState {
@@ -25,7 +24,9 @@ final class NodeState {
     boolean troubled;
 
     boolean controller;
-    @Nullable Group group;
+
+    @Nullable
+    Group group;
 
     /** The shards whose assignment names it. */
     final Set<ShardState> assigned = new LinkedHashSet<>();
@@ -43,7 +44,8 @@ final class NodeState {
 
     void setStatus(NodeStatus next) {
         if (!next.copies().equals(status.copies())) copies = StatusDelta.byShard(next.copies(), CopyStatus::shard);
-        if (!next.primaries().equals(status.primaries())) primaries = StatusDelta.byShard(next.primaries(), PrimaryStatus::shard);
+        if (!next.primaries().equals(status.primaries()))
+            primaries = StatusDelta.byShard(next.primaries(), PrimaryStatus::shard);
         if (!next.storedShards().equals(status.storedShards())) stored = new LinkedHashSet<>(next.storedShards());
         status = next;
     }

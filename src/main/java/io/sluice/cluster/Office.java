@@ -1,6 +1,8 @@
 package io.sluice.cluster;
 
 import io.sluice.catalog.CatalogService;
+import io.sluice.coordinator.Membership;
+import io.sluice.coordinator.Registration;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import java.util.HashSet;
@@ -8,16 +10,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.sluice.coordinator.Membership;
-import io.sluice.coordinator.Registration;
 
 /**
  * Decides when this node is the controller. Failing over a controller takes seconds longer than failing over a writer, so a
@@ -39,7 +38,9 @@ final class Office implements AutoCloseable {
     private final Agent agent;
     private final Membership membership;
     private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("cluster-controller").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+            1,
+            Thread.ofPlatform().name("cluster-controller").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
     private volatile boolean held;
 
     // Only the thread uses these.
@@ -47,7 +48,13 @@ final class Office implements AutoCloseable {
     private long gaveWayAtNanos = System.nanoTime() - GIVE_WAY_EVERY_NANOS;
     private long endedAtNanos = System.nanoTime() - REST_NANOS;
 
-    Office(ClusterSettings settings, Registration self, Transport transport, AddressBook addresses, CatalogService catalog, Agent agent) {
+    Office(
+            ClusterSettings settings,
+            Registration self,
+            Transport transport,
+            AddressBook addresses,
+            CatalogService catalog,
+            Agent agent) {
         this.settings = settings;
         this.transport = transport;
         this.addresses = addresses;
@@ -74,10 +81,13 @@ final class Office implements AutoCloseable {
 
     /** Fails with a 503 unless this node is the controller. */
     CompletableFuture<Void> order(Consumer<Planner> order) {
-        return CompletableFuture.runAsync(() -> {
-            if (controller == null || !controller.isPlanning()) throw AdminClient.noController("[" + settings.name() + "] has stepped down");
-            controller.order(order);
-        }, thread);
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (controller == null || !controller.isPlanning())
+                        throw AdminClient.noController("[" + settings.name() + "] has stepped down");
+                    controller.order(order);
+                },
+                thread);
     }
 
     @Override

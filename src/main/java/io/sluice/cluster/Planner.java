@@ -1,7 +1,11 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.Layout.Assignment;
+import io.sluice.cluster.Layout.Member;
+import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
+import io.sluice.coordinator.Registration;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,11 +18,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.cluster.Layout.Assignment;
-import io.sluice.cluster.Layout.Member;
-import io.sluice.cluster.NodeStatus.PrimaryState;
-import io.sluice.coordinator.Registration;
 
 /**
  * The controller's decisions. It is told what happens and asked for the next layout; it has no clock, thread or I/O, and the
@@ -59,7 +58,8 @@ public final class Planner {
      * @param previous the newest layout that any node has, or {@link Layout#NONE}
      * @param storeRps the store's request cap, or 0 for none
      */
-    public Planner(String controller, long epoch, Layout previous, double storeRps, Duration replaceAfter, long nowMillis) {
+    public Planner(
+            String controller, long epoch, Layout previous, double storeRps, Duration replaceAfter, long nowMillis) {
         this.controller = controller;
         this.epoch = epoch;
         this.layout = previous;
@@ -145,7 +145,13 @@ public final class Planner {
     /** The nodes that one node cannot reach at present. */
     public void onComplaints(String name, List<String> unreachable) {
         NodeState node = living(name);
-        if (node != null) troubles.onComplaints(node, unreachable.stream().filter(state.nodes::containsKey).map(state::node).toList());
+        if (node != null)
+            troubles.onComplaints(
+                    node,
+                    unreachable.stream()
+                            .filter(state.nodes::containsKey)
+                            .map(state::node)
+                            .toList());
     }
 
     /** See {@link ClusterAdmin#move}. */
@@ -209,15 +215,19 @@ public final class Planner {
         Map<ShardId, Integer> found = new HashMap<>();
         state.nodes.values().forEach(node -> node.stored.forEach(id -> found.merge(id, 1, Integer::sum)));
         coldStart = nowMillis - lastJoinMillis < JOIN_WAIT_MILLIS
-                && state.shards.values().stream().anyMatch(shard -> found.getOrDefault(shard.id, 0) <= shard.wantedReplicas);
+                && state.shards.values().stream()
+                        .anyMatch(shard -> found.getOrDefault(shard.id, 0) <= shard.wantedReplicas);
         return coldStart;
     }
 
     private void regroup(long nowMillis) {
         regroupAtMillis = nowMillis + REGROUP_EVERY_MILLIS;
         shareAtMillis = Long.MIN_VALUE;
-        boolean placed = state.shards.values().stream().anyMatch(shard -> !shard.goal().isEmpty());
-        List<NodeState> nodes = state.nodes.values().stream().filter(node -> !node.draining && (placed || node.alive)).toList();
+        boolean placed =
+                state.shards.values().stream().anyMatch(shard -> !shard.goal().isEmpty());
+        List<NodeState> nodes = state.nodes.values().stream()
+                .filter(node -> !node.draining && (placed || node.alive))
+                .toList();
         if (placed) state.groups.seat(nodes);
         else state.groups.seatAfresh(nodes, state.shards.keySet());
         Collection<Group> groups = state.groups.all();
@@ -283,11 +293,14 @@ public final class Planner {
                 Member member = node.toMember(share);
                 if (!member.equals(layout.nodes().get(node.name))) memberChanges.put(node.name, Optional.of(member));
             });
-            layout.nodes().keySet().stream().filter(name -> !state.nodes.containsKey(name)).forEach(name -> memberChanges.put(name, Optional.empty()));
+            layout.nodes().keySet().stream()
+                    .filter(name -> !state.nodes.containsKey(name))
+                    .forEach(name -> memberChanges.put(name, Optional.empty()));
         }
         if (layout.epoch() == epoch && memberChanges.isEmpty() && shardChanges.isEmpty()) return null;
         Stamp next = new Stamp(epoch, layout.epoch() == epoch ? layout.version() + 1 : 1);
-        LayoutDelta delta = new LayoutDelta(Stamp.of(layout), next, controller, memberChanges, new TreeMap<>(shardChanges));
+        LayoutDelta delta =
+                new LayoutDelta(Stamp.of(layout), next, controller, memberChanges, new TreeMap<>(shardChanges));
         shardChanges.clear();
         layout = delta.applyTo(layout);
         return delta;

@@ -1,10 +1,9 @@
 package io.sluice.cluster;
 
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
-
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** Decides each shard's next order: a failover, a repeat, or a hand-over toward its goal. */
 final class PrimarySteps {

@@ -17,6 +17,9 @@ record Probe(long knownReport, List<byte[]> deltas) {
     }
 
     byte[] toBytes() {
-        return new Encoder().number(knownReport).list(deltas, (delta, out) -> out.bytes(delta)).toBytes();
+        return new Encoder()
+                .number(knownReport)
+                .list(deltas, (delta, out) -> out.bytes(delta))
+                .toBytes();
     }
 }

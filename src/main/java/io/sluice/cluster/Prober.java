@@ -27,7 +27,10 @@ final class Prober {
     private static final class Peer {
         final String name;
         String address;
-        @Nullable Report report;
+
+        @Nullable
+        Report report;
+
         boolean inFlight;
         boolean wanted;
         boolean tried;
@@ -80,7 +83,10 @@ final class Prober {
 
     /** The last report of each node that answered its last probe. */
     List<Report> reports() {
-        return peers.values().stream().filter(peer -> peer.answering).flatMap(peer -> Stream.ofNullable(peer.report)).toList();
+        return peers.values().stream()
+                .filter(peer -> peer.answering)
+                .flatMap(peer -> Stream.ofNullable(peer.report))
+                .toList();
     }
 
     void publish(LayoutDelta delta, Layout result) {
@@ -95,7 +101,9 @@ final class Prober {
 
     void probeThoseDue() {
         long due = clock.nowMillis() - PROBE_EVERY_MILLIS;
-        peers.values().stream().filter(peer -> !peer.inFlight && peer.sentAtMillis <= due).forEach(this::probeNow);
+        peers.values().stream()
+                .filter(peer -> !peer.inFlight && peer.sentAtMillis <= due)
+                .forEach(this::probeNow);
     }
 
     private void probeNow(Peer peer) {
@@ -107,7 +115,12 @@ final class Prober {
         // A node that has been away first reports, so that the first layout it sees already has it back.
         List<byte[]> deltas = known != null && peer.answering ? history.since(known.layout()) : List.of();
         addresses.put(peer.name, peer.address);
-        transport.call(peer.name, Actions.PROBE, new Probe(known == null ? 0 : known.number(), deltas).toBytes(), TIMEOUT)
+        transport
+                .call(
+                        peer.name,
+                        Actions.PROBE,
+                        new Probe(known == null ? 0 : known.number(), deltas).toBytes(),
+                        TIMEOUT)
                 .thenApply(reply -> Report.fromBytes(reply, known))
                 .whenCompleteAsync((report, failure) -> onOutcome(peer, report, failure), thread);
     }

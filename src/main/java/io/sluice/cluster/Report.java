@@ -2,11 +2,10 @@ package io.sluice.cluster;
 
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
+import io.sluice.coordinator.Registration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.coordinator.Registration;
 
 /**
  * A node's answer to a {@link Probe}. On the wire it leaves out what an earlier report has said.
@@ -15,11 +14,22 @@ import io.sluice.coordinator.Registration;
  * @param layout the one that the node has now
  * @param unreachable the nodes that it cannot reach
  */
-record Report(long number, Registration registration, Stamp layout, boolean leaving, List<String> unreachable, NodeStatus status) {
+record Report(
+        long number,
+        Registration registration,
+        Stamp layout,
+        boolean leaving,
+        List<String> unreachable,
+        NodeStatus status) {
     static Report fromBytes(byte[] bytes, @Nullable Report known) {
         Decoder in = new Decoder(bytes);
         Report base = in.flag() ? Objects.requireNonNull(known) : null;
-        return new Report(in.number(), base == null ? Registration.readFrom(in) : base.registration, Stamp.readFrom(in), in.flag(), in.strings(),
+        return new Report(
+                in.number(),
+                base == null ? Registration.readFrom(in) : base.registration,
+                Stamp.readFrom(in),
+                in.flag(),
+                in.strings(),
                 StatusDelta.read(base == null ? StatusDelta.NOTHING : base.status, in));
     }
 
@@ -34,6 +44,8 @@ record Report(long number, Registration registration, Stamp layout, boolean leav
 
     /** Whether the controller should act on it now, and not at its next tick. */
     boolean isNewsAfter(Report before) {
-        return leaving != before.leaving || !status.primaries().equals(before.status.primaries()) || !status.copies().equals(before.status.copies());
+        return leaving != before.leaving
+                || !status.primaries().equals(before.status.primaries())
+                || !status.copies().equals(before.status.copies());
     }
 }

@@ -1,14 +1,13 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-
-import io.sluice.cluster.NodeStatus.PrimaryState;
-import io.sluice.cluster.NodeStatus.PrimaryStatus;
 
 /**
  * Shares the store's request cap among the nodes. Each gets its steady need, and half of what is left in proportion to that.
@@ -36,8 +35,11 @@ final class RequestShares {
         nodes.forEach(node -> shares.put(node, cap == 0 ? UNCAPPED : need(node)));
         if (cap == 0 || nodes.isEmpty()) return shares;
         busyUntilMillis.values().removeIf(until -> until <= nowMillis);
-        nodes.stream().filter(RequestShares::isBusy).forEach(node -> busyUntilMillis.put(node, nowMillis + STAYS_BUSY_MILLIS));
-        double needed = shares.values().stream().mapToDouble(Double::doubleValue).sum();
+        nodes.stream()
+                .filter(RequestShares::isBusy)
+                .forEach(node -> busyUntilMillis.put(node, nowMillis + STAYS_BUSY_MILLIS));
+        double needed =
+                shares.values().stream().mapToDouble(Double::doubleValue).sum();
         double factor = roundDown(cap <= needed ? cap / needed : (cap + needed) / 2 / needed);
         double extra = busyUntilMillis.isEmpty() ? 0 : roundDown((cap - needed * factor) / busyUntilMillis.size());
         shares.replaceAll((node, need) -> need * factor + (busyUntilMillis.containsKey(node) ? extra : 0));
@@ -64,6 +66,7 @@ final class RequestShares {
 
     private static double roundDown(double value) {
         if (value <= 0) return 0;
-        return StrictMath.pow(2, Math.floor(StrictMath.log(value) / StrictMath.log(2) * STEPS_PER_DOUBLING) / STEPS_PER_DOUBLING);
+        return StrictMath.pow(
+                2, Math.floor(StrictMath.log(value) / StrictMath.log(2) * STEPS_PER_DOUBLING) / STEPS_PER_DOUBLING);
     }
 }

@@ -1,5 +1,8 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.Layout.Pin;
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.common.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,10 +14,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-import io.sluice.cluster.Layout.Pin;
-import io.sluice.cluster.NodeStatus.PrimaryState;
-import io.sluice.cluster.NodeStatus.PrimaryStatus;
-
 /** What the {@link Planner} knows about one shard. Its methods keep each node's lists of shards in step. */
 final class ShardState {
     private static final long SHUN_MILLIS = 120_000;
@@ -24,19 +23,24 @@ final class ShardState {
     long sizeBytes;
     long highestTerm;
 
-    @Nullable Group home;
+    @Nullable
+    Group home;
+
     Pin pin = Pin.NONE;
     private List<NodeState> goal = List.of();
     private final Map<NodeState, Long> shunnedUntilMillis = new HashMap<>();
 
-    @Nullable NodeState primary;
+    @Nullable
+    NodeState primary;
+
     long replacesTerm;
     boolean handOver;
     long orderedAtMillis;
     /** No order is given before this, after a failure with nobody else to turn to. */
     long retryAtMillis = Long.MIN_VALUE;
     /** The old primary, until the new one is active after a hand-over. */
-    @Nullable NodeState releasing;
+    @Nullable
+    NodeState releasing;
 
     final List<NodeState> replicas = new ArrayList<>();
     final Set<NodeState> loading = new HashSet<>();
@@ -105,7 +109,8 @@ final class ShardState {
         if (group != null) group.add(this);
     }
 
-    @Nullable PrimaryStatus statusOn(@Nullable NodeState node) {
+    @Nullable
+    PrimaryStatus statusOn(@Nullable NodeState node) {
         return node == null ? null : node.primaries.get(id);
     }
 

@@ -1,5 +1,8 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.NodeStatus.CopyStatus;
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.common.CheckpointId;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
@@ -11,10 +14,6 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-import io.sluice.cluster.NodeStatus.CopyStatus;
-import io.sluice.cluster.NodeStatus.PrimaryState;
-import io.sluice.cluster.NodeStatus.PrimaryStatus;
-
 /** Writes a {@link NodeStatus} as its difference from an earlier one, and reads it back. */
 final class StatusDelta {
     /** The difference from this is the whole status. */
@@ -24,11 +23,20 @@ final class StatusDelta {
 
     /** Blurs what changes with every refresh and means nothing to the controller, so that a healthy node has no news. */
     static NodeStatus forController(NodeStatus status) {
-        return new NodeStatus(status.storeFailingMillis(), status.freeDiskBytes(), status.totalDiskBytes(), status.requestsPerSecond(),
+        return new NodeStatus(
+                status.storeFailingMillis(),
+                status.freeDiskBytes(),
+                status.totalDiskBytes(),
+                status.requestsPerSecond(),
                 status.storedShards(),
                 status.copies().stream().map(StatusDelta::blur).toList(),
                 status.primaries().stream()
-                        .map(it -> new PrimaryStatus(it.shard(), it.state(), it.term(), termOnly(it.published()), Math.min(1, it.mergesInFlight())))
+                        .map(it -> new PrimaryStatus(
+                                it.shard(),
+                                it.state(),
+                                it.term(),
+                                termOnly(it.published()),
+                                Math.min(1, it.mergesInFlight())))
                         .toList());
     }
 
@@ -41,7 +49,11 @@ final class StatusDelta {
     }
 
     static NodeStatus read(NodeStatus base, Decoder in) {
-        return new NodeStatus(in.number(), in.number(), in.number(), Double.longBitsToDouble(in.fixedLong()),
+        return new NodeStatus(
+                in.number(),
+                in.number(),
+                in.number(),
+                Double.longBitsToDouble(in.fixedLong()),
                 readChanges(base.storedShards(), id -> id, ShardId::readFrom, in),
                 readChanges(base.copies(), CopyStatus::shard, StatusDelta::readCopy, in),
                 readChanges(base.primaries(), PrimaryStatus::shard, StatusDelta::readPrimary, in));
@@ -57,14 +69,24 @@ final class StatusDelta {
         if (!copy.serving()) return copy;
         long step = Math.max(1L << 20, Long.highestOneBit(copy.sizeBytes()) / 8);
         long sizeBytes = Math.ceilDiv(copy.sizeBytes(), step) * step;
-        return new CopyStatus(copy.shard(), termOnly(copy.applied()), termOnly(copy.latest()), true, 0, sizeBytes, 0, 0, copy.failure());
+        return new CopyStatus(
+                copy.shard(),
+                termOnly(copy.applied()),
+                termOnly(copy.latest()),
+                true,
+                0,
+                sizeBytes,
+                0,
+                0,
+                copy.failure());
     }
 
     private static CheckpointId termOnly(CheckpointId checkpoint) {
         return new CheckpointId(checkpoint.term(), 0);
     }
 
-    private static <T> void writeChanges(List<T> base, List<T> values, Function<T, ShardId> shardOf, BiConsumer<T, Encoder> writer, Encoder out) {
+    private static <T> void writeChanges(
+            List<T> base, List<T> values, Function<T, ShardId> shardOf, BiConsumer<T, Encoder> writer, Encoder out) {
         Map<ShardId, T> removed = byShard(base, shardOf);
         List<T> changed = new ArrayList<>();
         for (T value : values) {
@@ -73,7 +95,8 @@ final class StatusDelta {
         out.list(changed, writer).list(removed.keySet(), ShardId::writeTo);
     }
 
-    private static <T> List<T> readChanges(List<T> base, Function<T, ShardId> shardOf, Function<Decoder, T> reader, Decoder in) {
+    private static <T> List<T> readChanges(
+            List<T> base, Function<T, ShardId> shardOf, Function<Decoder, T> reader, Decoder in) {
         List<T> changed = in.list(reader);
         List<ShardId> removed = in.list(ShardId::readFrom);
         if (changed.isEmpty() && removed.isEmpty()) return base;
@@ -87,12 +110,24 @@ final class StatusDelta {
         copy.shard().writeTo(out);
         copy.applied().writeTo(out);
         copy.latest().writeTo(out);
-        out.flag(copy.serving()).number(copy.lagMillis()).number(copy.sizeBytes()).number(copy.bytesBehind());
+        out.flag(copy.serving())
+                .number(copy.lagMillis())
+                .number(copy.sizeBytes())
+                .number(copy.bytesBehind());
         out.number(copy.bytesFetched()).optionalString(copy.failure());
     }
 
     private static CopyStatus readCopy(Decoder in) {
-        return new CopyStatus(ShardId.readFrom(in), CheckpointId.readFrom(in), CheckpointId.readFrom(in), in.flag(), in.number(), in.number(), in.number(), in.number(), in.optionalString());
+        return new CopyStatus(
+                ShardId.readFrom(in),
+                CheckpointId.readFrom(in),
+                CheckpointId.readFrom(in),
+                in.flag(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.optionalString());
     }
 
     private static void write(PrimaryStatus primary, Encoder out) {
@@ -103,6 +138,11 @@ final class StatusDelta {
     }
 
     private static PrimaryStatus readPrimary(Decoder in) {
-        return new PrimaryStatus(ShardId.readFrom(in), in.choice(PrimaryState.values()), in.number(), CheckpointId.readFrom(in), in.count());
+        return new PrimaryStatus(
+                ShardId.readFrom(in),
+                in.choice(PrimaryState.values()),
+                in.number(),
+                CheckpointId.readFrom(in),
+                in.count());
     }
 }

@@ -76,12 +76,16 @@ final class Troubles {
 
     /** Only a node with copies is sure to be trying. */
     private boolean othersReachStore(Collection<NodeState> everyNode, long nowMillis) {
-        List<NodeState> others = everyNode.stream().filter(node -> node.alive && !cutFromStore.contains(node)).toList();
-        List<NodeState> trying = others.stream().filter(node -> !node.assigned.isEmpty()).toList();
+        List<NodeState> others = everyNode.stream()
+                .filter(node -> node.alive && !cutFromStore.contains(node))
+                .toList();
+        List<NodeState> trying =
+                others.stream().filter(node -> !node.assigned.isEmpty()).toList();
         boolean alone = cutFromStore.size() == 1 && trying.isEmpty();
         return (alone ? others : trying).stream().anyMatch(node -> {
             Long doubtedAt = storeDoubtedAtMillis.get(node);
-            return node.status.storeFailingMillis() < STORE_SLOW_MILLIS && (doubtedAt == null || nowMillis - doubtedAt >= STORE_RECOVERY_MILLIS);
+            return node.status.storeFailingMillis() < STORE_SLOW_MILLIS
+                    && (doubtedAt == null || nowMillis - doubtedAt >= STORE_RECOVERY_MILLIS);
         });
     }
 
@@ -95,7 +99,9 @@ final class Troubles {
                     broken.computeIfAbsent(to, _ -> new HashSet<>()).add(from);
                 }));
         return broken.entrySet().stream()
-                .filter(links -> links.getValue().stream().allMatch(other -> broken.getOrDefault(other, Set.of()).size() < links.getValue().size()))
+                .filter(links -> links.getValue().stream()
+                        .allMatch(other -> broken.getOrDefault(other, Set.of()).size()
+                                < links.getValue().size()))
                 .map(Map.Entry::getKey)
                 .toList();
     }
