@@ -11,14 +11,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, groups and shards that the {@link Planner} works on, and which of them need its attention. */
 final class ClusterState {
-    final SortedMap<String, NodeState> nodes = new TreeMap<>();
+    final Map<String, NodeState> nodes = new TreeMap<>();
     final Map<ShardId, ShardState> shards = new LinkedHashMap<>();
     final Groups groups = new Groups();
     /** The shards that are not known to be at their goal, with every copy serving. */

@@ -79,8 +79,8 @@ public final class Planner {
         return layout;
     }
 
-    /** Every shard that should exist, with its number of replicas. */
-    public void onCatalog(SortedMap<ShardId, Integer> replicasByShard) {
+    /** Every shard that should exist, in a fixed order, with its number of replicas. */
+    public void onCatalog(Map<ShardId, Integer> replicasByShard) {
         if (replicasByShard.isEmpty()) coldStart = false;
         for (ShardState shard : List.copyOf(state.shards.values())) {
             if (replicasByShard.containsKey(shard.id)) continue;
