@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -88,9 +89,9 @@ final class ClusterState {
     }
 
     private static <T> boolean differ(@Nullable T one, @Nullable T other, Function<T, Object> aspect) {
-        return one == null || other == null
-                ? (one == null) != (other == null)
-                : !aspect.apply(one).equals(aspect.apply(other));
+        return !Optional.ofNullable(one)
+                .map(aspect)
+                .equals(Optional.ofNullable(other).map(aspect));
     }
 
     private void restore(Member member, long nowMillis) {
