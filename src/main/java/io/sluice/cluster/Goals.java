@@ -104,10 +104,10 @@ final class Goals {
                 .thenComparing(node -> !isMember(node))
                 .thenComparingInt(node -> zoneMates(node, chosen))
                 .thenComparing(node -> !(shard.wantedReplicas > 1 && node.equals(deputy)))
+                .thenComparing(node -> !borrowed.contains(node))
                 .thenComparing(node -> !node.intended.contains(shard))
                 .thenComparing(node -> !node.holds(shard))
                 .thenComparing(node -> !node.stores(shard))
-                .thenComparing(node -> !borrowed.contains(node))
                 .thenComparing(NodeState::isWriter)
                 .thenComparingInt(node -> node.intended.size())
                 .thenComparing(node -> node.name);

@@ -80,7 +80,7 @@ final class Group {
                 .filter(NodeState::isFit)
                 .min(Comparator.comparingInt((NodeState node) -> -servedBy(node))
                         .thenComparing(node -> node.controller)
-                        .thenComparing(node -> -count(shards, node::stores))
+                        .thenComparingInt(node -> -count(shards, node::stores))
                         .thenComparing(node -> node.name))
                 .orElse(null);
         NodeState current = writer;

@@ -46,7 +46,7 @@ final class Groups {
             dissolve(Collections.min(
                     all(),
                     Comparator.comparingInt((Group group) -> Group.count(group.members, node -> node.alive))
-                            .thenComparing(group -> group.shards.size())));
+                            .thenComparingInt(group -> group.shards.size())));
         }
         if (nodes.isEmpty()) return;
         while (byId.size() < Math.max(1, nodes.size() / Group.SIZE)) create();

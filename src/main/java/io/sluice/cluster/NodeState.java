@@ -82,7 +82,7 @@ final class NodeState {
         if (status.totalDiskBytes() == 0 || holds(shard) || stores(shard)) return true;
         long incomingBytes = shard.sizeBytes;
         for (ShardState other : intended) {
-            if (!other.equals(shard) && !serves(other) && !stores(other)) incomingBytes += other.sizeBytes;
+            if (!other.equals(shard) && !serves(other)) incomingBytes += other.sizeBytes;
         }
         long reserveBytes = Math.min(status.totalDiskBytes() / 20, MAX_DISK_RESERVE_BYTES);
         return status.freeDiskBytes() - reserveBytes >= incomingBytes + incomingBytes / 4;

@@ -3,6 +3,7 @@ package io.sluice.cluster;
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import java.util.Comparator;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides each shard's next order: a failover, a repeat, or a hand-over toward its goal. */
@@ -21,8 +22,11 @@ final class PrimarySteps {
             order(shard, nowMillis < shard.retryAtMillis ? null : successor(shard), nowMillis);
         } else if (shard.isIn(PrimaryState.FAILED)) {
             if (nowMillis - shard.orderedAtMillis >= REPORT_SETTLES_MILLIS) replaceFailed(shard, primary, nowMillis);
-        } else if (primary.troubled && successor(shard) instanceof NodeState next && next.isFit()) {
-            order(shard, next, nowMillis);
+        } else if (primary.troubled
+                && Optional.ofNullable(successor(shard))
+                        .filter(NodeState::isFit)
+                        .isPresent()) {
+            order(shard, successor(shard), nowMillis);
         } else if (shard.isIn(PrimaryState.ACTIVE)) {
             shard.releasing = null;
             handOverIfDue(shard, primary, nowMillis);
