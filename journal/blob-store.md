@@ -18,7 +18,8 @@ The first version created and deleted a file for each small write. At 3,000 requ
 it used 3.6 to 4.8 cores of a busy machine. A profile's top Java frame was the virtual thread scheduler, but cutting its
 parallelism to 4 only went from 3.6 to 3.0 cores: two thirds of the time was in the kernel, and `open` was sampled about
 as often as `fsync`. Small files are now overwritten in place once nothing uses them. A reader copies a small file and
-then checks that its object is still current. docs/blob-store.md has the result. Appending bodies to shared files would
+then checks that its object is still current. That gave 2.8 cores, or 2.6 with the lower parallelism, which we left alone.
+Appending bodies to shared files would
 also share the syncs, but seals and owner records live for ever and would pin those files, so it needs compaction.
 
 ## The client
