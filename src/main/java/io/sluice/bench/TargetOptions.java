@@ -31,8 +31,8 @@ final class TargetOptions {
     @Option(names = "--url", split = ",", description = "The nodes to send to. No other is contacted.")
     List<URI> urls = new ArrayList<>();
 
-    @Option(names = "--store-url", split = ",", description = "The blob store's processes, for their request counts.")
-    List<URI> storeUrls = new ArrayList<>();
+    @Option(names = "--store-url", description = "The blob store, or any process of its group, for its request counts.")
+    @Nullable URI storeUrl;
 
     @Option(names = "--user", description = "Log in as this user, with the password in $" + PASSWORD_VARIABLE + ".")
     @Nullable
@@ -57,7 +57,7 @@ final class TargetOptions {
     }
 
     List<Endpoint> stores() {
-        return endpoints(storeUrls, Member.Role.STORE);
+        return endpoints(Stream.ofNullable(storeUrl).toList(), Member.Role.STORE);
     }
 
     Access nodeAccess() {

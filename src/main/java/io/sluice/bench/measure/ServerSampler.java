@@ -25,14 +25,14 @@ public final class ServerSampler {
 
     private static final Duration TIMEOUT = Duration.ofMillis(800);
 
-    /** @param source one process, or one client of one store */
+    /** A running total of one process. */
     private record Total(String key, String source) {}
 
-    private final Client stores;
+    private final Client store;
     private final @Nullable Client nodes;
     private final @Nullable LocalCluster cluster;
     private final Map<Total, Long> previous = new HashMap<>();
-    private final Set<String> storesRead = new HashSet<>();
+    private boolean storeRead;
 
     /**
      * Watches the given servers.
@@ -40,8 +40,8 @@ public final class ServerSampler {
      * @param nodes asked for their CPU time if there is no local cluster; null to leave it unmeasured
      * @param cluster whose processes are on this machine
      */
-    public ServerSampler(Client stores, @Nullable Client nodes, @Nullable LocalCluster cluster) {
-        this.stores = stores;
+    public ServerSampler(Client store, @Nullable Client nodes, @Nullable LocalCluster cluster) {
+        this.store = store;
         this.nodes = nodes;
         this.cluster = cluster;
     }
@@ -50,11 +50,9 @@ public final class ServerSampler {
     public Map<String, Long> growth() {
         Map<String, Long> growth = new TreeMap<>();
         readCpu(growth);
-        for (Endpoint store : stores.endpoints()) {
-            answer(stores.sendOnce(store, Request.get("/_admin/stats").within(TIMEOUT))
-                            .await())
-                    .ifPresent(stats -> readStore(store.toString(), stats, growth));
-        }
+        if (!store.endpoints().isEmpty()) {
+ answer(store.call(Request.get("/_admin/stats").within(TIMEOUT))).ifPresent(stats -> readStore(stats, growth));
+}
         return growth;
     }
 
@@ -82,7 +80,7 @@ public final class ServerSampler {
                         add(new Total(CPU_MILLIS + role, "pid " + process.pid()), cpu.toMillis(), false, growth));
     }
 
-    private void readStore(String store, JsonNode stats, Map<String, Long> growth) {
+    private void readStore(JsonNode stats, Map<String, Long> growth) {
         Map<String, Long> totals = new HashMap<>();
         totals.put("requests", stats.path("requests").asLong());
         totals.put("throttled", stats.path("throttled").asLong());
@@ -93,8 +91,8 @@ public final class ServerSampler {
         stats.path("kinds")
                 .forEachEntry((kind, figures) ->
                         totals.put(kind, figures.path("requests").asLong()));
-        boolean readBefore = !storesRead.add(store);
-        totals.forEach((name, total) -> add(new Total(BLOB + name, store), total, readBefore, growth));
+        totals.forEach((name, total) -> add(new Total(BLOB + name, "store"), total, storeRead, growth));
+storeRead = true;
     }
 
     /** @param zeroBefore whether a total that is new was zero at the last call, rather than unknown */

@@ -1,0 +1,77 @@
+package io.sluice.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.launch.Script;
+import io.sluice.launch.TestCluster;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class BenchIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--nodes=2");
+
+    private static final String SHAPE = " --items=3000 --shards=2 --replicas=1 --refresh=250ms";
+
+    @Test
+    void twoPartsLoadAndRunSideBySideAndTheirRecordsAddUp(@TempDir Path records) {
+        inTwoParts(_ -> "--index=parts --load-only --age=500" + SHAPE);
+        List<Script> parts = inTwoParts(part -> "--index=parts --reuse --updates=100 --searches=60 --warm-up=0 --duration=6"
+                + " --burst=2x@1+1 --hot-shard=3x@2+1 --force-merge-at=3 --record=" + records.resolve("part-" + part));
+
+        JsonNode merged = Script.run("bench", "merge", records + "/part-1", records + "/part-2").succeeded().lastLine();
+
+        for (String count : List.of("/updates/acknowledged", "/searches/answered", "/freshness/ms/count", "/checks/audited_items")) {
+            assertThat(merged.at(count).asLong()).as(count).isPositive()
+                    .isEqualTo(parts.stream().mapToLong(part -> part.lastLine().at(count).asLong()).sum());
+        }
+        for (String figure : List.of("/checks/exact_answers", "/blob_per_second/requests", "/cpu_cores/node", "/force_merge_millis")) {
+            assertThat(merged.at(figure).asDouble()).as(figure).isPositive();
+        }
+        assertThat(Script.run("bench", "merge", records + "/part-1").failure()).contains("the run has 2 parts");
+    }
+
+    @Test
+    void pricesThatItNeverWroteFailTheRun() {
+        bench("--index=spoiled --load-only" + SHAPE).succeeded();
+        String spoil = IntStream.range(0, 300)
+                .mapToObj("{\"update\":{\"_id\":\"%d\",\"routing\":\"seller-0\"}}\n{\"doc\":{\"price\":0.01}}\n"::formatted)
+                .collect(Collectors.joining());
+        CLUSTER.call("POST", "/spoiled/_bulk", spoil).ok();
+
+        Script run = bench("--index=spoiled --reuse --updates=0 --searches=100 --warm-up=0 --duration=2");
+
+        assertThat(run.failure()).contains("WRONG: item");
+        assertThat(run.lastLine().path("passed").asBoolean(true)).isFalse();
+    }
+
+    @Test
+    void anIndexThatItDidNotMakeIsLeftAlone() {
+        CLUSTER.createIndex("precious", "{\"settings\": {\"number_of_replicas\": 0}}");
+
+        assertThat(bench("--index=precious" + SHAPE).failure()).contains("precious exists and bench did not make it");
+        assertThat(CLUSTER.get("/precious").status()).isEqualTo(200);
+    }
+
+    private static List<Script> inTwoParts(IntFunction<String> options) {
+        try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
+            var runs = Stream.of(1, 2).map(part -> CompletableFuture.supplyAsync(() -> bench("--part=" + part + "/2 " + options.apply(part)), threads)).toList();
+            return runs.stream().map(run -> run.join().succeeded()).toList();
+        }
+    }
+
+    private static Script bench(String options) {
+        return Script.run(Stream.concat(Stream.of("bench", "--cluster=" + CLUSTER.directory()), Stream.of(options.split(" "))).toArray(String[]::new));
+    }
+}

@@ -1,0 +1,15 @@
+package io.sluice.bench;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.launch.Script;
+
+class DemoIT {
+    @Test
+    void theDemoKillsAPrimaryAndFindsEveryAcknowledgedWrite() {
+        assertThat(Script.run("demo").succeeded().output())
+                .containsSubsequence("lag by node", "Killing node-", "PASSED: all 16 copies", "Stopped the cluster")
+                .doesNotContain("\033");
+    }
+}
