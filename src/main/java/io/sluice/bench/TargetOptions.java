@@ -32,7 +32,8 @@ final class TargetOptions {
     List<URI> urls = new ArrayList<>();
 
     @Option(names = "--store-url", description = "The blob store, or any process of its group, for its request counts.")
-    @Nullable URI storeUrl;
+    @Nullable
+    URI storeUrl;
 
     @Option(names = "--user", description = "Log in as this user, with the password in $" + PASSWORD_VARIABLE + ".")
     @Nullable

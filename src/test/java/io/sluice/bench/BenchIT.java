@@ -1,6 +1,10 @@
 package io.sluice.bench;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.Script;
+import io.sluice.launch.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,12 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.sluice.launch.Script;
-import io.sluice.launch.TestCluster;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class BenchIT {
     @RegisterExtension
@@ -27,16 +27,26 @@ class BenchIT {
     @Test
     void twoPartsLoadAndRunSideBySideAndTheirRecordsAddUp(@TempDir Path records) {
         inTwoParts(_ -> "--index=parts --load-only --age=500" + SHAPE);
-        List<Script> parts = inTwoParts(part -> "--index=parts --reuse --updates=100 --searches=60 --warm-up=0 --duration=6"
-                + " --burst=2x@1+1 --hot-shard=3x@2+1 --force-merge-at=3 --record=" + records.resolve("part-" + part));
+        List<Script> parts =
+                inTwoParts(part -> "--index=parts --reuse --updates=100 --searches=60 --warm-up=0 --duration=6"
+                        + " --burst=2x@1+1 --hot-shard=3x@2+1 --force-merge-at=3 --record="
+                        + records.resolve("part-" + part));
 
-        JsonNode merged = Script.run("bench", "merge", records + "/part-1", records + "/part-2").succeeded().lastLine();
+        JsonNode merged = Script.run("bench", "merge", records + "/part-1", records + "/part-2")
+                .succeeded()
+                .lastLine();
 
-        for (String count : List.of("/updates/acknowledged", "/searches/answered", "/freshness/ms/count", "/checks/audited_items")) {
-            assertThat(merged.at(count).asLong()).as(count).isPositive()
-                    .isEqualTo(parts.stream().mapToLong(part -> part.lastLine().at(count).asLong()).sum());
+        for (String count : List.of(
+                "/updates/acknowledged", "/searches/answered", "/freshness/ms/count", "/checks/audited_items")) {
+            assertThat(merged.at(count).asLong())
+                    .as(count)
+                    .isPositive()
+                    .isEqualTo(parts.stream()
+                            .mapToLong(part -> part.lastLine().at(count).asLong())
+                            .sum());
         }
-        for (String figure : List.of("/checks/exact_answers", "/blob_per_second/requests", "/cpu_cores/node", "/force_merge_millis")) {
+        for (String figure : List.of(
+                "/checks/exact_answers", "/blob_per_second/requests", "/cpu_cores/node", "/force_merge_millis")) {
             assertThat(merged.at(figure).asDouble()).as(figure).isPositive();
         }
         assertThat(Script.run("bench", "merge", records + "/part-1").failure()).contains("the run has 2 parts");
@@ -46,7 +56,9 @@ class BenchIT {
     void pricesThatItNeverWroteFailTheRun() {
         bench("--index=spoiled --load-only" + SHAPE).succeeded();
         String spoil = IntStream.range(0, 300)
-                .mapToObj("{\"update\":{\"_id\":\"%d\",\"routing\":\"seller-0\"}}\n{\"doc\":{\"price\":0.01}}\n"::formatted)
+                .mapToObj(
+                        "{\"update\":{\"_id\":\"%d\",\"routing\":\"seller-0\"}}\n{\"doc\":{\"price\":0.01}}\n"
+                                ::formatted)
                 .collect(Collectors.joining());
         CLUSTER.call("POST", "/spoiled/_bulk", spoil).ok();
 
@@ -66,12 +78,17 @@ class BenchIT {
 
     private static List<Script> inTwoParts(IntFunction<String> options) {
         try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
-            var runs = Stream.of(1, 2).map(part -> CompletableFuture.supplyAsync(() -> bench("--part=" + part + "/2 " + options.apply(part)), threads)).toList();
+            var runs = Stream.of(1, 2)
+                    .map(part -> CompletableFuture.supplyAsync(
+                            () -> bench("--part=" + part + "/2 " + options.apply(part)), threads))
+                    .toList();
             return runs.stream().map(run -> run.join().succeeded()).toList();
         }
     }
 
     private static Script bench(String options) {
-        return Script.run(Stream.concat(Stream.of("bench", "--cluster=" + CLUSTER.directory()), Stream.of(options.split(" "))).toArray(String[]::new));
+        return Script.run(
+                Stream.concat(Stream.of("bench", "--cluster=" + CLUSTER.directory()), Stream.of(options.split(" ")))
+                        .toArray(String[]::new));
     }
 }

@@ -1,9 +1,9 @@
 package io.sluice.bench;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.launch.Script;
+import org.junit.jupiter.api.Test;
 
 class DemoIT {
     @Test

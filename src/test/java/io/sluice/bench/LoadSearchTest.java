@@ -1,11 +1,11 @@
 package io.sluice.bench;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalDouble;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadSearchTest {
@@ -19,6 +19,8 @@ class LoadSearchTest {
             next = search.after(next.getAsDouble(), next.getAsDouble() <= capacity);
         }
 
-        assertThat(tried).hasSizeLessThanOrEqualTo(10).anyMatch(factor -> factor <= capacity && factor > capacity / 1.07);
+        assertThat(tried)
+                .hasSizeLessThanOrEqualTo(10)
+                .anyMatch(factor -> factor <= capacity && factor > capacity / 1.07);
     }
 }

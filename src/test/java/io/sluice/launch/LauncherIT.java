@@ -1,5 +1,7 @@
 package io.sluice.launch;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import java.io.IOException;
@@ -12,7 +14,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LauncherIT {
     @TempDir
@@ -38,27 +39,34 @@ class LauncherIT {
     @Test
     void processesOutliveUpComeBackWithStartAndEndWithDown() throws Exception {
         up().succeeded();
-        JsonNode listed = Json.parse(Files.readAllBytes(Path.of(directory, "cluster.json"))).path("processes");
+        JsonNode listed = Json.parse(Files.readAllBytes(Path.of(directory, "cluster.json")))
+                .path("processes");
         assertThat(listed.findValuesAsText("role")).containsExactly("store", "coordinator", "node");
         assertThat(listed.findValuesAsText("dataDir")).allMatch(path -> path.startsWith(directory + "/"));
         assertThat(cluster.member("node-1").port()).isEqualTo(ports.first());
         assertThat(cluster.members()).allMatch(Processes::isReady);
         assertThat(up().failure()).contains("a cluster is running");
         assertThat(Script.run("start", "--dir", directory, "node-1").failure()).contains("already running");
-        assertThat(Script.run("start", "--dir", directory, "node-9").failure()).contains("there are [store, coordinator-1, node-1]");
+        assertThat(Script.run("start", "--dir", directory, "node-9").failure())
+                .contains("there are [store, coordinator-1, node-1]");
 
         cluster.member("node-1").process().orElseThrow().destroyForcibly();
         Script.run("start", "--dir", directory, "node-1").succeeded();
-        assertThat(cluster.member("node-1")).matches(Processes::listens).matches(node -> node.process().isPresent());
+        assertThat(cluster.member("node-1"))
+                .matches(Processes::listens)
+                .matches(node -> node.process().isPresent());
 
         cluster.pause("node-1");
         Script.run("down", "--dir", directory).succeeded();
-        assertThat(cluster.members()).noneMatch(Processes::listens).allMatch(member -> member.process().isEmpty());
+        assertThat(cluster.members())
+                .noneMatch(Processes::listens)
+                .allMatch(member -> member.process().isEmpty());
     }
 
     @Test
     void aFailedStartShowsItsCauseAndLeavesNothingRunning() {
-        assertThat(up("--node-arg=--no-such-option").failure()).contains("node-1 ended while starting", "--no-such-option");
+        assertThat(up("--node-arg=--no-such-option").failure())
+                .contains("node-1 ended while starting", "--no-such-option");
         assertThat(cluster.members()).allMatch(member -> member.process().isEmpty());
     }
 
@@ -67,13 +75,18 @@ class LauncherIT {
         try (var _ = Ports.listen(ports.first())) {
             assertThat(up().failure()).hasLineCount(1).contains("port " + ports.first() + " is in use");
         }
-        assertThat(Script.run("down", "--dir", directory).failure()).hasLineCount(1).contains("no cluster in");
-        assertThat(Script.run("bench", "--duration", "soon").failure()).hasLineCount(1).contains("'soon' is not a duration");
+        assertThat(Script.run("down", "--dir", directory).failure())
+                .hasLineCount(1)
+                .contains("no cluster in");
+        assertThat(Script.run("bench", "--duration", "soon").failure())
+                .hasLineCount(1)
+                .contains("'soon' is not a duration");
     }
 
     @Test
     void aPidThatAnotherProgramNowHasIsLeftAlone() {
-        Member stale = new Member("node-1", Member.Role.NODE, ProcessHandle.current().pid(), "", directory, "", List.of(), Map.of());
+        Member stale = new Member(
+                "node-1", Member.Role.NODE, ProcessHandle.current().pid(), "", directory, "", List.of(), Map.of());
 
         assertThat(stale.process()).isEmpty();
     }

@@ -1,17 +1,19 @@
 package io.sluice.launch;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** One finished run of {@code bin/sluice} on the test's own classes. Its two streams are in {@code output}. */
 public record Script(int exitCode, String output) {
     public static Script run(String... arguments) {
-        ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of("bin/sluice"), Stream.of(arguments)).toList());
+        ProcessBuilder builder = new ProcessBuilder(
+                Stream.concat(Stream.of("bin/sluice"), Stream.of(arguments)).toList());
         builder.environment().put("SLUICE_CLASSPATH", System.getProperty("java.class.path"));
         try {
             Process process = builder.redirectErrorStream(true).start();

@@ -2,7 +2,6 @@ package io.sluice.bench.measure;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.bench.client.Client;
-import io.sluice.bench.client.Endpoint;
 import io.sluice.bench.client.Reply;
 import io.sluice.bench.client.Request;
 import io.sluice.launch.LocalCluster;
@@ -10,11 +9,9 @@ import io.sluice.launch.Member;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +48,9 @@ public final class ServerSampler {
         Map<String, Long> growth = new TreeMap<>();
         readCpu(growth);
         if (!store.endpoints().isEmpty()) {
- answer(store.call(Request.get("/_admin/stats").within(TIMEOUT))).ifPresent(stats -> readStore(stats, growth));
-}
+            answer(store.call(Request.get("/_admin/stats").within(TIMEOUT)))
+                    .ifPresent(stats -> readStore(stats, growth));
+        }
         return growth;
     }
 
@@ -92,7 +90,7 @@ public final class ServerSampler {
                 .forEachEntry((kind, figures) ->
                         totals.put(kind, figures.path("requests").asLong()));
         totals.forEach((name, total) -> add(new Total(BLOB + name, "store"), total, storeRead, growth));
-storeRead = true;
+        storeRead = true;
     }
 
     /** @param zeroBefore whether a total that is new was zero at the last call, rather than unknown */

@@ -1,5 +1,8 @@
 package io.sluice.bench.measure;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import java.io.IOException;
@@ -7,8 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class ResultsTest {
     private static final long SECOND = 1_000_000_000;
@@ -45,7 +46,8 @@ class ResultsTest {
         new Results.OfPart("1/2", acknowledgments(995, SECOND / 10, 1)).write(file);
         Results fast = Results.OfPart.read(file).results();
 
-        JsonNode updates = new Report(fast.plus(acknowledgments(5, SECOND, 1))).json().path("updates");
+        JsonNode updates =
+                new Report(fast.plus(acknowledgments(5, SECOND, 1))).json().path("updates");
 
         assertThat(updates.path("per_second").asDouble()).isEqualTo(100);
         assertThat(updates.at("/ack_ms/p99").asInt()).isEqualTo(100);

@@ -1,5 +1,7 @@
 package io.sluice.bench.traffic;
-import java.util.function.LongFunction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
@@ -8,14 +10,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static org.assertj.core.api.Assertions.within;
 
 /** One test for each row of the standard traffic. */
 class TrafficTest {
@@ -24,39 +24,61 @@ class TrafficTest {
 
     @Test
     void listingsAverageTwoKilobytesWithAP99OfNine() {
-        int[] sizes = IntStream.range(0, 50_000).map(item -> json(item).length()).sorted().toArray();
+        int[] sizes = IntStream.range(0, 50_000)
+                .map(item -> json(item).length())
+                .sorted()
+                .toArray();
 
         assertThat(IntStream.of(sizes).average().orElseThrow()).isCloseTo(2_048, within(100.0));
         assertThat(sizes[49_500]).isCloseTo(9_216, within(600));
-        assertThat(parse(json(1)).fieldNames()).toIterable().hasSize(16)
+        assertThat(parse(json(1)).fieldNames())
+                .toIterable()
+                .hasSize(16)
                 .containsExactlyInAnyOrderElementsOf(parse(Listing.MAPPED_FIELDS)::fieldNames);
     }
 
     @Test
     void updatesHaveTheStandardMixSizesAndSkew() {
         UpdateStream stream = new UpdateStream(MARKET, WHOLE, 1, 7);
-        List<List<Write>> bulks = Stream.generate(stream::nextBulk).limit(100_000).toList();
+        List<List<Write>> bulks =
+                Stream.generate(stream::nextBulk).limit(100_000).toList();
         List<Write> writes = bulks.stream().flatMap(List::stream).toList();
 
         assertThat(writes.size() / 100_000.0).isCloseTo(20, within(0.5));
-        assertThat(bulks).filteredOn(bulk -> bulk.size() == 500).isNotEmpty().allSatisfy(feed ->
-                assertThat(feed.stream().map(write -> MARKET.sellerOf(write.item())).distinct()).hasSize(1));
-        assertThat(share(writes, write -> write.kind() == Write.Kind.PRICE || write.kind() == Write.Kind.STOCK)).isCloseTo(0.75, within(0.01));
+        assertThat(bulks)
+                .filteredOn(bulk -> bulk.size() == 500)
+                .isNotEmpty()
+                .allSatisfy(feed -> assertThat(feed.stream()
+                                .map(write -> MARKET.sellerOf(write.item()))
+                                .distinct())
+                        .hasSize(1));
+        assertThat(share(writes, write -> write.kind() == Write.Kind.PRICE || write.kind() == Write.Kind.STOCK))
+                .isCloseTo(0.75, within(0.01));
         assertThat(share(writes, write -> write.kind() == Write.Kind.DELETE)).isCloseTo(0.05, within(0.01));
-        assertThat(shareOfCommonest(writes.stream().map(Write::item).toList(), 10_000)).isBetween(0.44, 0.5);
-        assertThat(share(writes, write -> MARKET.isQuiet(MARKET.sellerOf(write.item())))).isZero();
+        assertThat(shareOfCommonest(writes.stream().map(Write::item).toList(), 10_000))
+                .isBetween(0.44, 0.5);
+        assertThat(share(writes, write -> MARKET.isQuiet(MARKET.sellerOf(write.item()))))
+                .isZero();
     }
 
     @Test
     void searchesHaveTheStandardMixFanOutAndSkew() {
-        List<Search> searches = Stream.generate(searches(false)::next).limit(400_000).toList();
-        double shardSearches = searches.stream().mapToInt(search -> search.sellers().isEmpty() ? 400 : search.sellers().size()).average().orElseThrow();
+        List<Search> searches =
+                Stream.generate(searches(false)::next).limit(400_000).toList();
+        double shardSearches = searches.stream()
+                .mapToInt(search ->
+                        search.sellers().isEmpty() ? 400 : search.sellers().size())
+                .average()
+                .orElseThrow();
 
-        assertThat(share(searches, search -> search.scope() == Search.Scope.ROUTED)).isCloseTo(0.975, within(0.002));
+        assertThat(share(searches, search -> search.scope() == Search.Scope.ROUTED))
+                .isCloseTo(0.975, within(0.002));
         assertThat(80_000 * shardSearches).isCloseTo(244_000, within(10_000.0));
         assertThat(share(searches, search -> search.kind() == Search.Kind.TEXT)).isCloseTo(0.5, within(0.01));
-        assertThat(share(searches, search -> search.kind() == Search.Kind.FILTER_SORT)).isCloseTo(0.25, within(0.01));
-        assertThat(share(searches, search -> search.kind() == Search.Kind.FACET)).isCloseTo(0.2, within(0.01));
+        assertThat(share(searches, search -> search.kind() == Search.Kind.FILTER_SORT))
+                .isCloseTo(0.25, within(0.01));
+        assertThat(share(searches, search -> search.kind() == Search.Kind.FACET))
+                .isCloseTo(0.2, within(0.01));
         assertThat(shareOfCommonest(searches, 1_000)).isCloseTo(0.5, within(0.02));
     }
 
@@ -64,15 +86,25 @@ class TrafficTest {
     void searchesThatNeverRepeatAreAllDifferentAndWellFormed() {
         SearchStream stream = searches(true);
 
-        assertThat(Stream.generate(() -> parse(stream.next().body())).limit(20_000).collect(Collectors.toSet())).hasSize(20_000);
+        assertThat(Stream.generate(() -> parse(stream.next().body()))
+                        .limit(20_000)
+                        .collect(Collectors.toSet()))
+                .hasSize(20_000);
     }
 
     @Test
     void aBurstOnOneShardTouchesNoOther() {
         UpdateStream updates = new UpdateStream(MARKET, WHOLE, 1, 7);
 
-        assertThat(Stream.generate(updates::nextBulkOnHotShard).limit(50).flatMap(List::stream).map(write -> MARKET.shardOfItem(write.item()))).containsOnly(MARKET.hotShard());
-        assertThat(Stream.generate(searches(false)::nextOnHotShard).limit(50).map(search -> MARKET.shardOfSeller(search.sellers().getFirst()))).containsOnly(MARKET.hotShard());
+        assertThat(Stream.generate(updates::nextBulkOnHotShard)
+                        .limit(50)
+                        .flatMap(List::stream)
+                        .map(write -> MARKET.shardOfItem(write.item())))
+                .containsOnly(MARKET.hotShard());
+        assertThat(Stream.generate(searches(false)::nextOnHotShard)
+                        .limit(50)
+                        .map(search -> MARKET.shardOfSeller(search.sellers().getFirst())))
+                .containsOnly(MARKET.hotShard());
     }
 
     @Test
@@ -83,7 +115,8 @@ class TrafficTest {
             Part part = new Part(index, 7);
             UpdateStream stream = new UpdateStream(market, part, 1, 7);
             stream.load(100).forEachRemaining(bulk -> bulk.forEach(write -> loaded.add(write.item())));
-            assertThat(Stream.generate(stream::nextBulk).limit(1_000).flatMap(List::stream)).allMatch(write -> part.owns(write.item()) && write.item() < market.itemLimit());
+            assertThat(Stream.generate(stream::nextBulk).limit(1_000).flatMap(List::stream))
+                    .allMatch(write -> part.owns(write.item()) && write.item() < market.itemLimit());
         }
 
         assertThat(loaded).hasSize(9_500).doesNotHaveDuplicates();
@@ -119,6 +152,11 @@ class TrafficTest {
 
     private static double shareOfCommonest(List<?> all, int top) {
         Map<Object, Long> counts = all.stream().collect(Collectors.groupingBy(each -> each, Collectors.counting()));
-        return counts.values().stream().sorted(Comparator.reverseOrder()).limit(top).mapToDouble(count -> count).sum() / all.size();
+        return counts.values().stream()
+                        .sorted(Comparator.reverseOrder())
+                        .limit(top)
+                        .mapToDouble(count -> count)
+                        .sum()
+                / all.size();
     }
 }

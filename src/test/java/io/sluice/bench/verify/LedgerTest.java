@@ -1,9 +1,9 @@
 package io.sluice.bench.verify;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.bench.traffic.Write;
+import org.junit.jupiter.api.Test;
 
 class LedgerTest {
     private static final int ITEM = 3;

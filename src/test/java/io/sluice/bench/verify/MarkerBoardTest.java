@@ -1,12 +1,13 @@
 package io.sluice.bench.verify;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class MarkerBoardTest {
     private static final long MILLI = 1_000_000;
@@ -19,7 +20,10 @@ class MarkerBoardTest {
     void freshnessIsThatOfTheSlowestReplicaWithinOnePoll() throws WrongAnswer {
         int polls = follow(Map.of("a", 900, "b", 1_203, "c", 400), 2_000, REPLICAS);
 
-        assertThat(arrivals).singleElement().satisfies(arrival -> assertThat(arrival.freshnessNanos() / MILLI).isBetween(1_203L, 1_216L));
+        assertThat(arrivals)
+                .singleElement()
+                .satisfies(
+                        arrival -> assertThat(arrival.freshnessNanos() / MILLI).isBetween(1_203L, 1_216L));
         assertThat(polls).isLessThan(70);
     }
 
@@ -39,7 +43,10 @@ class MarkerBoardTest {
         follow(Map.of("b", 800, "c", 800), 3_000, REPLICAS);
         board.due(List.of("b", "c"), 3_000 * MILLI);
 
-        assertThat(arrivals).singleElement().satisfies(arrival -> assertThat(arrival.freshnessNanos() / MILLI).isBetween(800L, 812L));
+        assertThat(arrivals)
+                .singleElement()
+                .satisfies(
+                        arrival -> assertThat(arrival.freshnessNanos() / MILLI).isBetween(800L, 812L));
     }
 
     @Test
