@@ -41,11 +41,6 @@ public final class S3Options {
     @Option(names = "--store-ca", paramLabel = "FILE", description = "PEM certificates to trust for an https store.")
     private @Nullable Path trustedCa;
 
-    /** For a command that has no {@code --security}. */
-    public S3Settings toSettings(String clientName) {
-        return toSettings(clientName, null);
-    }
-
     /**
      * Unless other credentials are given, the store is taken to be the cluster's own, whose keys and authority are in
      * the security folder. Throws IllegalArgumentException, with a message for the user, if the options do not fit.
