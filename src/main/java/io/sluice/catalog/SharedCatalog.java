@@ -1,7 +1,6 @@
 package io.sluice.catalog;
 
 import io.sluice.common.ShardId;
-import io.sluice.replication.takeover.Retirement;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.Freshness;
 import io.sluice.transport.Transport;
@@ -22,14 +21,15 @@ public final class SharedCatalog implements CatalogService {
     private final BucketCatalog stored;
     private final Transport transport;
     private final Supplier<Stream<String>> liveNodes;
-    private final Retirement retirement;
+    private final Consumer<List<ShardId>> retirement;
 
+    /** {@code retirement} runs on a fiber, and returns once the shards can take no more writes. */
     public SharedCatalog(
             Fibers fibers,
             BucketCatalog stored,
             Transport transport,
             Supplier<Stream<String>> liveNodes,
-            Retirement retirement) {
+            Consumer<List<ShardId>> retirement) {
         this.fibers = fibers;
         this.stored = stored;
         this.transport = transport;
@@ -66,7 +66,7 @@ public final class SharedCatalog implements CatalogService {
     @Override
     public CompletableFuture<Void> retire(List<ShardId> deleted) {
         return offFiber(() -> {
-                    retirement.retire(deleted);
+                    retirement.accept(deleted);
                     return apply(catalog -> catalog.withRetired(deleted));
                 })
                 .thenAccept(_ -> {});

@@ -83,7 +83,8 @@ final class Node {
 
         AddressBook addresses = new AddressBook();
         transport = new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security);
-        catalog = new SharedCatalog(fibers, storedCatalog, transport, this::liveNodes, new Retirement(fibers, bucket));
+        catalog = new SharedCatalog(
+                fibers, storedCatalog, transport, this::liveNodes, new Retirement(fibers, bucket)::retire);
         StatusBoard status = new StatusBoard(fibers, bucket, disk);
         cluster = new ClusterNode(settings, transport, addresses, catalog, status::current);
 
