@@ -23,7 +23,7 @@ record DateFormat(String pattern, List<DateLayout> layouts) {
         OptionalLong millis = tryParse(text, zone, roundUp);
         if (millis.isPresent()) return millis.getAsLong();
         String shown = text.substring(0, Math.min(text.length(), 100));
-        throw new IllegalArgumentException("failed to parse date field [" + shown + "] with format [" + pattern + "]");
+        throw new BadDateException("failed to parse date field [" + shown + "] with format [" + pattern + "]");
     }
 
     OptionalLong tryParse(String text, ZoneId zone, boolean roundUp) {

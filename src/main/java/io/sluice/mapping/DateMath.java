@@ -28,7 +28,7 @@ record DateMath(DateFormat format, ZoneId zone) {
             Matcher step = STEP.matcher(math);
             for (int at = 0; at < math.length(); at = step.end()) {
                 if (!step.region(at, math.length()).lookingAt())
-                    throw new IllegalArgumentException("invalid date math [" + math + "]");
+                    throw new BadDateException("invalid date math [" + math + "]");
                 String operation = step.group(1);
                 ChronoUnit unit = unit(step.group(2));
                 if (operation.equals("/")) {

@@ -1,24 +1,20 @@
 package io.sluice.mapping;
 
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.FloatNode;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A double, or a float, which is kept as the double that equals it. */
-final class MappedDecimal extends MappedNumber {
+final class MappedDecimal extends MappedQuantity {
     private final boolean single;
-    private final boolean coerce;
 
     MappedDecimal(FieldSpec spec) {
         super(spec);
         single = spec.type().equals("float");
-        coerce = spec.options().flag("coerce", spec.rules().coerce());
     }
 
     @Override
@@ -29,11 +25,6 @@ final class MappedDecimal extends MappedNumber {
     @Override
     public double decode(long docValue) {
         return NumericUtils.sortableLongToDouble(docValue);
-    }
-
-    @Override
-    void indexValue(JsonToken token, String text, List<IndexableField> out) {
-        if (holdsNumber(token, text, coerce)) add(encode(text), out);
     }
 
     @Override
@@ -63,7 +54,8 @@ final class MappedDecimal extends MappedNumber {
                 this::encode);
     }
 
-    private long encode(String text) {
+    @Override
+    long encode(String text) {
         double value = single ? Float.parseFloat(text) : Double.parseDouble(text);
         if (!Double.isFinite(value)) throw new IllegalArgumentException("[" + type() + "] supports only finite values");
         return NumericUtils.doubleToSortableLong(value);

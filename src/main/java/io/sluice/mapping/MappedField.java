@@ -129,12 +129,16 @@ public abstract non-sealed class MappedField implements Mapped {
     /** Adds the Lucene fields for one JSON value, which may be null. Subfields and copies are the caller's job. */
     final void index(JsonToken token, String text, List<IndexableField> out) {
         int before = out.size();
-        if (token != JsonToken.VALUE_NULL) indexValue(token, text, out);
+        if (!isNull(token, text)) indexValue(token, text, out);
         else if (nullValue != null) indexValue(nullValue.asToken(), nullValue.asText(), out);
         if (out.size() > before && !showsExistence()) out.add(new StringField(FIELD_NAMES, name, Field.Store.NO));
     }
 
     abstract void indexValue(JsonToken token, String text, List<IndexableField> out);
+
+    boolean isNull(JsonToken token, String text) {
+        return token == JsonToken.VALUE_NULL;
+    }
 
     boolean showsExistence() {
         return docValues() != DocValues.NONE;

@@ -1,6 +1,5 @@
 package io.sluice.mapping;
 
-import com.fasterxml.jackson.core.JsonToken;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.lucene.document.Field;
@@ -42,20 +41,6 @@ abstract class MappedNumber extends MappedField {
         if (indexed)
             out.add(hasDocValues ? new LongField(name(), value, Field.Store.NO) : new LongPoint(name(), value));
         else if (hasDocValues) out.add(new SortedNumericDocValuesField(name(), value));
-    }
-
-    /** Whether there is a number to index. Coercion takes a string for a number, and an empty one for null. */
-    static boolean holdsNumber(JsonToken token, String text, boolean coerce) {
-        if (token.isNumeric()) return true;
-        if (token != JsonToken.VALUE_STRING || !coerce)
-            throw new IllegalArgumentException("the value is not a JSON number");
-        return !text.isEmpty();
-    }
-
-    static double parseFinite(String text) {
-        double value = Double.parseDouble(text);
-        if (!Double.isFinite(value)) throw new IllegalArgumentException("[" + text + "] is not a finite number");
-        return value;
     }
 
     final Query between(long from, boolean includeFrom, long to, boolean includeTo) {

@@ -1,22 +1,19 @@
 package io.sluice.mapping;
 
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** A decimal kept as a whole number of steps, such as a price in cents. */
-final class MappedScaledFloat extends MappedNumber {
+final class MappedScaledFloat extends MappedQuantity {
     private final double factor;
-    private final boolean coerce;
 
     MappedScaledFloat(FieldSpec spec) {
         super(spec);
-        coerce = spec.options().flag("coerce", spec.rules().coerce());
+
         factor = spec.options().number("scaling_factor", 0);
         if (factor <= 0) throw spec.options().invalid("scaling_factor", "must be a positive number");
     }
@@ -29,11 +26,6 @@ final class MappedScaledFloat extends MappedNumber {
     @Override
     public double decode(long docValue) {
         return docValue / factor;
-    }
-
-    @Override
-    void indexValue(JsonToken token, String text, List<IndexableField> out) {
-        if (holdsNumber(token, text, coerce)) add(encode(text), out);
     }
 
     @Override
@@ -61,8 +53,15 @@ final class MappedScaledFloat extends MappedNumber {
                 this, pattern, timeZone, docValue -> DoubleNode.valueOf(decode(docValue)), this::encode);
     }
 
-    private long encode(String text) {
+    @Override
+    long encode(String text) {
         return Math.round(parseFinite(text) * factor);
+    }
+
+    private static double parseFinite(String text) {
+        double value = Double.parseDouble(text);
+        if (!Double.isFinite(value)) throw new IllegalArgumentException("[" + text + "] is not a finite number");
+        return value;
     }
 
     /** In decimal, since 79.99 * 100 in binary is just under 7999 and would move the bound. */

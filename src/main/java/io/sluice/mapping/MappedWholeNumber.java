@@ -1,26 +1,22 @@
 package io.sluice.mapping;
 
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.LongNode;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** A long, integer, short or byte. */
-final class MappedWholeNumber extends MappedNumber {
+final class MappedWholeNumber extends MappedQuantity {
     private static final int MAX_DIGITS = 400;
 
     private final long largest;
-    private final boolean coerce;
 
     MappedWholeNumber(FieldSpec spec, long largest) {
         super(spec);
         this.largest = largest;
-        coerce = spec.options().flag("coerce", spec.rules().coerce());
     }
 
     @Override
@@ -29,12 +25,11 @@ final class MappedWholeNumber extends MappedNumber {
     }
 
     @Override
-    void indexValue(JsonToken token, String text, List<IndexableField> out) {
-        if (!holdsNumber(token, text, coerce)) return;
-        long value = token == JsonToken.VALUE_NUMBER_INT ? Long.parseLong(text) : round(text, RoundingMode.DOWN);
+    long encode(String text) {
+        long value = round(text, RoundingMode.DOWN);
         if (!coerce && !isWhole(text)) throw new IllegalArgumentException("the value has a decimal part");
         if (value > largest || value < -largest - 1) throw new IllegalArgumentException("the value is out of range");
-        add(value, out);
+        return value;
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
+import io.sluice.mapping.BadDateException;
 import io.sluice.mapping.Schema;
 import java.util.List;
 import java.util.Locale;
@@ -39,6 +40,8 @@ public final class QueryCompiler {
         } catch (IndexSearcher.TooManyClauses e) {
             throw new SluiceException(
                     400, "too_many_clauses", "a query may have at most " + e.getMaxClauseCount() + " clauses");
+        } catch (BadDateException e) {
+            throw new SluiceException(400, "parse_exception", String.valueOf(e.getMessage()));
         } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
             throw QueryScope.failure(String.valueOf(e.getMessage()));
         }

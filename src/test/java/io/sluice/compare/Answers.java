@@ -20,8 +20,10 @@ final class Answers {
             "shard",
             "_seq_no",
             "_primary_term",
-            "token",
-            "terminated_early");
+            "terminated_early",
+            // Differences that the docs list. OpenSearch also adds an empty meta to some aggregations.
+            "_ignored",
+            "meta");
 
     private static final double TOLERANCE = 1e-5;
 
@@ -33,7 +35,7 @@ final class Answers {
             return Stream.concat(ours.propertyStream(), theirs.propertyStream())
                     .map(Map.Entry::getKey)
                     .distinct()
-                    .filter(key -> !IGNORED.contains(key) || path.contains("properties") || path.contains("tokens"))
+                    .filter(key -> !IGNORED.contains(key) || path.contains("properties"))
                     .flatMap(key -> difference(path + "." + key, ours.path(key), theirs.path(key)).stream())
                     .findFirst();
         }
@@ -43,13 +45,22 @@ final class Answers {
                     .flatMap(i -> difference(path + "[" + i + "]", ours.path(i), theirs.path(i)).stream())
                     .findFirst();
         }
-        if (ours.equals(theirs) || close(ours, theirs)) return Optional.empty();
+        if (ours.equals(theirs) || close(ours, theirs) || (path.contains(".sort[") && sameMissingMark(ours, theirs)))
+            return Optional.empty();
         return Optional.of(path + ": Sluice " + shortened(ours) + ", OpenSearch " + shortened(theirs));
     }
 
     static String shortened(JsonNode value) {
         String text = value.isMissingNode() ? "nothing" : value.toString();
         return text.length() > 300 ? text.substring(0, 300) + "..." : text;
+    }
+
+    /** OpenSearch marks a missing integer or boolean with an int's extreme, and Sluice with a long's. */
+    private static boolean sameMissingMark(JsonNode ours, JsonNode theirs) {
+        return ours.isLong()
+                && (ours.longValue() == Long.MAX_VALUE || ours.longValue() == Long.MIN_VALUE)
+                && theirs.isInt()
+                && theirs.intValue() == Math.clamp(ours.longValue(), Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
 
     /** Sums and scores may be added up in another order. Whole numbers must be exact. */

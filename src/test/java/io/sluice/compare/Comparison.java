@@ -118,20 +118,35 @@ public final class Comparison {
         compare("POST", "/_bulk?refresh=true", String.join("\n", operations) + "\n");
     }
 
-    /** The first page, and the one after it. */
+    /** The first page, and the one after each engine's own last hit. */
     private void pages(ObjectNode search) throws Exception {
-        JsonNode hits = compare("POST", SEARCH, search).body().path("hits").path("hits");
-        if (hits.isEmpty() || search.has("collapse")) return;
-        search.remove("from");
-        compare(
+        Reply ours = send(sluice, "POST", SEARCH, search);
+        Reply theirs = send(openSearch, "POST", SEARCH, search);
+        if (!agree("POST", SEARCH, search, ours, theirs)
+                || !ours.body().at("/hits/hits").has(0)
+                || search.has("collapse")) return;
+        agree(
                 "POST",
                 SEARCH,
-                search.set("search_after", hits.get(hits.size() - 1).get("sort")));
+                after(search, ours),
+                send(sluice, "POST", SEARCH, after(search, ours)),
+                send(openSearch, "POST", SEARCH, after(search, theirs)));
+    }
+
+    private static ObjectNode after(ObjectNode search, Reply page) {
+        JsonNode hits = page.body().at("/hits/hits");
+        return search.deepCopy()
+                .put("from", 0)
+                .set("search_after", hits.get(hits.size() - 1).get("sort"));
     }
 
     private Reply compare(String method, String path, Object body) throws Exception {
         Reply ours = send(sluice, method, path, body);
-        Reply theirs = send(openSearch, method, path, body);
+        agree(method, path, body, ours, send(openSearch, method, path, body));
+        return ours;
+    }
+
+    private boolean agree(String method, String path, Object body, Reply ours, Reply theirs) {
         requests++;
         Optional<String> difference;
         if (ours.status() != theirs.status()) {
@@ -144,7 +159,7 @@ public final class Comparison {
             difference = Answers.difference("", ours.body(), theirs.body());
         }
         difference.ifPresent(text -> differences.add(method + " " + index + path + "\n  " + text + "\n  " + body));
-        return ours;
+        return difference.isEmpty();
     }
 
     private static String cause(Reply reply) {

@@ -79,7 +79,13 @@ public final class RandomCatalog {
                         "stock", number(dice.pick("long", "integer", "short", "byte")),
                         "price",
                                 dice.oneIn(3)
-                                        ? number("scaled_float").put("scaling_factor", 100)
+                                        ? object(
+                                                "type",
+                                                "scaled_float",
+                                                "scaling_factor",
+                                                100,
+                                                "null_value",
+                                                dice.maybe(1))
                                         : number(dice.pick("double", "float")),
                         "rating", number("float"),
                         "listed",

@@ -35,7 +35,7 @@ class DocumentParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {'n': ['7', -2.9, [null], '']}                              | n=7 n=-2 n=9
+            {'n': ['7', -2.9, [null], '']}                              | n=7 n=-2 n=9 n=9
             {'exact': 9007199254740993}                                 | exact=9007199254740993
             {'loose': ['x', {'a': 1}, 3]}                               | loose=3
             {'at': ['1970-01-02', 5, '1970-01-01T01:00:00.5+01:00']}    | at=86400000 at=5 at=500

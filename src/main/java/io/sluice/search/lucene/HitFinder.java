@@ -70,7 +70,8 @@ final class HitFinder {
                 return super.getLeafCollector(segment);
             }
         };
-        group.scan(plan.hitQuery, counter);
+        // The counter asks the weight about each segment, so it must see the shard's own segments, not renumbered ones.
+        for (ShardScanner shard : group.shards) shard.scan(plan.hitQuery, counter);
         return counter.getTotalHits();
     }
 

@@ -1,0 +1,29 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.core.JsonToken;
+import java.util.List;
+import org.apache.lucene.index.IndexableField;
+
+/** A number that is not a date. Coercion takes a string for a number, and an empty one for null. */
+abstract class MappedQuantity extends MappedNumber {
+    final boolean coerce;
+
+    MappedQuantity(FieldSpec spec) {
+        super(spec);
+        coerce = spec.options().flag("coerce", spec.rules().coerce());
+    }
+
+    abstract long encode(String number);
+
+    @Override
+    final boolean isNull(JsonToken token, String text) {
+        return token == JsonToken.VALUE_NULL || (coerce && text.isEmpty());
+    }
+
+    @Override
+    void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        if (!token.isNumeric() && !(coerce && token == JsonToken.VALUE_STRING))
+            throw new IllegalArgumentException("the value is not a JSON number");
+        add(encode(text), out);
+    }
+}
