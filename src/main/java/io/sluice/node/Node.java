@@ -1,6 +1,8 @@
 package io.sluice.node;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.ConditionalWriteCheck;
 import io.sluice.blob.Priority;
@@ -14,6 +16,7 @@ import io.sluice.cluster.ClusterSettings;
 import io.sluice.cluster.Layout;
 import io.sluice.common.Failures;
 import io.sluice.common.ShardId;
+import io.sluice.format.Keys;
 import io.sluice.index.IndexResources;
 import io.sluice.index.IndexWarmUp;
 import io.sluice.index.LocalCopies;
@@ -40,6 +43,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -78,7 +82,9 @@ final class Node {
                 fibers.run(() -> fibers.perform(() -> IndexWarmUp.run(disk.scratch(), resources)));
 
         S3Settings store = options.store.toSettings(options.name, security);
-        Bucket bucket = new Bucket(fibers, new S3BlobStore(store), new S3BlobStore(store), Bucket.PART_BYTES);
+        BlobStore urgent = new S3BlobStore(store);
+        requireAccess(urgent);
+        Bucket bucket = new Bucket(fibers, urgent, new S3BlobStore(store), Bucket.PART_BYTES);
         BucketCatalog storedCatalog = fibers.supply(() -> openBucket(bucket)).join();
 
         AddressBook addresses = new AddressBook();
@@ -140,6 +146,19 @@ final class Node {
         cluster.close();
         transport.close();
         LOG.info("stopped");
+    }
+
+    /** A store that is down is waited for. One that says no, to the keys or the bucket's name, will not change its mind. */
+    private static void requireAccess(BlobStore store) throws IOException {
+        try {
+            store.get(Keys.CATALOG).join();
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof BlobException failure) || failure.kind() == BlobException.Kind.NOT_FOUND)
+                return;
+            if (failure.kind() == BlobException.Kind.REFUSED)
+                throw new IOException("the blob store refuses this node", failure);
+            LOG.warn("waiting for the blob store: {}", failure.getMessage());
+        }
     }
 
     private BucketCatalog openBucket(Bucket bucket) {
