@@ -2,6 +2,7 @@ package io.sluice.rest.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.common.Cancellable;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Wildcards;
@@ -56,15 +57,13 @@ final class HealthEndpoint {
                 .toList();
         Predicate<ClusterHealth> allExist = health -> names.stream().allMatch(name -> exists(health, name));
         Predicate<ClusterHealth> wanted = allExist.and(conditions(request));
-        CompletableFuture<ClusterHealth> waiting = watch.await(indices, wanted, CatalogEditor.timeout(request));
-        CompletableFuture<RestResponse> answer = waiting.thenApply(health -> {
+        return Cancellable.map(watch.await(indices, wanted, CatalogEditor.timeout(request)), health -> {
             boolean timedOut = !wanted.test(health);
             ObjectNode json = describe(health, level).put("timed_out", timedOut);
             if (!allExist.test(health)) json.put("status", Status.RED.toString());
             return RestResponse.json(timedOut ? 408 : 200, json);
         });
-        answer.whenComplete((_, _) -> waiting.cancel(false));
-        return answer;
+        
     }
 
     private static boolean exists(ClusterHealth health, String name) {
