@@ -149,6 +149,7 @@ final class MappingCompiler {
             case "double", "float" -> new MappedDecimal(spec);
             case "scaled_float" -> new MappedScaledFloat(spec);
             case "boolean" -> new MappedBoolean(spec);
+            case "ip" -> new MappedAddress(spec);
             case "date" -> new MappedDate(spec);
             default ->
                 throw invalid("No handler for type [" + spec.type() + "] declared on field [" + spec.name()

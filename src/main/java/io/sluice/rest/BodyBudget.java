@@ -4,8 +4,13 @@ import io.sluice.common.SluiceException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the heap that request bodies take between their first byte and their answer. Any thread may call it. */
-final class BodyBudget {
+public final class BodyBudget {
+    static final long DEFAULT_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 10;
+
     private static final long MAX_BODY_BYTES = 100L << 20;
+
+    /** The largest body that a node with this heap takes. */
+    public static final long LARGEST_BODY_BYTES = Math.min(MAX_BODY_BYTES, DEFAULT_LIMIT_BYTES);
 
     /** Bodies up to this size are parsed on the event loop, and may dip into a reserve that large ones cannot. */
     static final int SMALL_BYTES = 16 << 10;

@@ -1,13 +1,10 @@
 package io.sluice.rest;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Failures;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,15 +34,6 @@ public final class Errors {
         error.putArray("root_cause").add(cause);
         error.setAll(cause);
         return body.put("status", failure.status());
-    }
-
-    /** Serves {@code error_trace}. An answer has no stack, and a bug's goes to the log, so this is only its first line. */
-    public static ObjectNode addTrace(ObjectNode error) {
-        for (JsonNode cause : error.path("root_cause")) addTrace((ObjectNode) cause);
-        String name = Stream.of(error.path("type").asText().split("_", -1))
-                .map(word -> Character.toUpperCase(word.charAt(0)) + word.substring(1))
-                .collect(Collectors.joining());
-        return error.put("stack_trace", name + "[" + error.path("reason").asText() + "]");
     }
 
     /** Just type and reason, as in a bulk item. */

@@ -12,6 +12,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The parameters that every endpoint takes, which change how an answer looks. */
 record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath) {
@@ -32,9 +34,11 @@ record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath)
 
     RestResponse render(RestResponse response) {
         boolean json = response.contentType().equals(RestResponse.JSON) && response.body().length > 0;
-        if (!json || (!pretty && filterPath.isEmpty())) return response;
+        if (!json || (!pretty && !errorTrace && filterPath.isEmpty())) return response;
         try {
-            return write(response.status(), new FilterPath(filterPath).apply(EXACT.readTree(response.body())))
+            JsonNode tree = EXACT.readTree(response.body());
+            if (errorTrace) addItemTraces(tree);
+            return write(response.status(), new FilterPath(filterPath).apply(tree))
                     .withLastCheck(response.lastCheck());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -44,8 +48,31 @@ record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath)
     /** An error is never filtered: a client that asked only for hits must still learn why there are none. */
     RestResponse render(SluiceException failure) {
         ObjectNode body = Errors.body(failure);
-        if (errorTrace) Errors.addTrace(body.withObjectProperty("error"));
+        if (errorTrace) addTrace(body.path("error"));
         return write(failure.status(), body);
+    }
+
+    /** The items of {@code _mget}, {@code _msearch} and {@code _bulk} fail one by one. */
+    private static void addItemTraces(JsonNode answer) {
+        Stream.of(
+                        answer.path("docs").valueStream(),
+                        answer.path("responses").valueStream(),
+                        answer.path("items").valueStream().flatMap(JsonNode::valueStream))
+                .flatMap(items -> items)
+                .forEach(item -> addTrace(item.path("error")));
+    }
+
+    /** An answer has no stack, and a bug's goes to the log, so a trace is only its first line. */
+    private static void addTrace(JsonNode node) {
+        if (!(node instanceof ObjectNode error)) return;
+        error.path("root_cause").forEach(Presentation::addTrace);
+        String place = error.has("index") ? "[" + error.get("index").asText() + "]" : "";
+        if (error.has("shard")) place = "[" + place + "[" + error.get("shard").asText() + "]]";
+        String name = Stream.of(error.path("type").asText().split("_", -1))
+                .map(word -> Character.toUpperCase(word.charAt(0)) + word.substring(1))
+                .collect(Collectors.joining());
+        error.put(
+                "stack_trace", (place + " " + name + "[" + error.path("reason").asText() + "]").strip());
     }
 
     private RestResponse write(int status, JsonNode tree) {

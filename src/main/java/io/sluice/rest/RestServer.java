@@ -51,7 +51,7 @@ public final class RestServer implements AutoCloseable {
      */
     public record Options(String host, int port, @Nullable Security security, long bodyBudgetBytes) {
         public Options(String host, int port, @Nullable Security security) {
-            this(host, port, security, Runtime.getRuntime().maxMemory() / 10);
+            this(host, port, security, BodyBudget.DEFAULT_LIMIT_BYTES);
         }
     }
 

@@ -44,6 +44,7 @@ import org.opensearch.client.opensearch._types.Result;
 import org.opensearch.client.opensearch._types.SortOrder;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.opensearch.indices.stats.IndicesStatsMetric;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /** OpenSearch's own clients, and users with each role, against a cluster with TLS and passwords everywhere. */
@@ -209,7 +210,7 @@ class OfficialClientsIT {
         assertThat(client.nodes().stats().nodes().get("node-1").jvm().mem().heapUsedInBytes())
                 .isPositive();
         assertThat(client.indices()
-                        .stats(stats -> stats.index(INDEX))
+                        .stats(stats -> stats.index(INDEX).metric(IndicesStatsMetric.Docs, IndicesStatsMetric.Store))
                         .all()
                         .primaries()
                         .docs()

@@ -63,7 +63,6 @@ final class HealthEndpoint {
             if (!allExist.test(health)) json.put("status", Status.RED.toString());
             return RestResponse.json(timedOut ? 408 : 200, json);
         });
-        
     }
 
     private static boolean exists(ClusterHealth health, String name) {

@@ -8,6 +8,7 @@ import io.sluice.cluster.Layout;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Wildcards;
+import io.sluice.rest.BodyBudget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -95,10 +96,10 @@ final class NodeEndpoints {
                     .put("build_hash", "unknown");
             for (String section : sections) {
                 String address = section.equals("http") ? httpAddress(member) : member.transportAddress();
-                node.putObject(section)
-                        .put("publish_address", address)
-                        .putArray("bound_address")
-                        .add(address);
+                ObjectNode listener = node.putObject(section).put("publish_address", address);
+                listener.putArray("bound_address").add(address);
+                if (section.equals("http")) listener.put("max_content_length_in_bytes", BodyBudget.LARGEST_BODY_BYTES);
+                else listener.putObject("profiles");
             }
         }
         return answer(members.size(), nodes);

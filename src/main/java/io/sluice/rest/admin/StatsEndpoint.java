@@ -112,7 +112,9 @@ final class StatsEndpoint {
         json.putObject("docs")
                 .put("count", total(docs, NodeReports.Docs::live))
                 .put("deleted", total(docs, NodeReports.Docs::deleted));
-        json.putObject("store").put("size_in_bytes", total(copies, Copy::sizeBytes));
+        json.putObject("store")
+                .put("size_in_bytes", total(copies, Copy::sizeBytes))
+                .put("reserved_in_bytes", 0);
         json.putObject("segments").put("count", total(docs, NodeReports.Docs::segments));
         json.putObject("indexing")
                 .put("index_total", total(primaries, ShardStats::indexTotal))

@@ -1,7 +1,6 @@
 package io.sluice.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
@@ -174,11 +173,7 @@ final class MultiSearch {
             System.arraycopy(STATUS_OK, 0, item, rendered.body().length - 1, STATUS_OK.length);
             return item;
         } catch (RuntimeException e) {
-            ObjectNode error = Errors.body(Errors.explain(e));
-            if (request.flag("error_trace", false)) {
-                Errors.addTrace((ObjectNode) error.at("/error"));
-            }
-            return Json.toBytes(error);
+            return Json.toBytes(Errors.body(Errors.explain(e)));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.mapping.MappedAddress;
 import io.sluice.mapping.MappedField;
 import java.io.IOException;
 import java.util.Objects;
@@ -19,7 +20,11 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Segm
         implements Column {
     @Override
     public Object keyOf(JsonNode value) {
-        return value.asText();
+        return field instanceof MappedAddress addresses ? addresses.canonical(value.asText()) : value.asText();
+    }
+
+    boolean holdsAddresses() {
+        return field instanceof MappedAddress;
     }
 
     @Override

@@ -68,7 +68,8 @@ interface TermFilter {
             throw SluiceException.illegalArgument("the [" + name + "] pattern is not usable: " + e.getMessage());
         }
         return column -> {
-            if (column instanceof KeywordColumn) return key -> automaton.run((String) key);
+            if (column instanceof KeywordColumn keywords && !keywords.holdsAddresses())
+                return key -> automaton.run((String) key);
             throw SluiceException.illegalArgument(
                     "[" + name
                             + "] cannot support regular expression style include/exclude settings as they can only be applied to string fields. Use an array of values");

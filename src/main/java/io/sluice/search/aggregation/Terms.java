@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
+import io.sluice.common.SluiceException;
 import io.sluice.mapping.MappedField.DocValues;
 import io.sluice.mapping.ValueFormat;
 import io.sluice.search.syntax.Options;
@@ -62,6 +63,11 @@ final class Terms implements Aggregation {
     @Override
     public Binding bind(Scope scope) throws IOException {
         Column column = source.column(scope);
+        if (order.leader() == BucketOrder.Leader.KEY
+                && column instanceof KeywordColumn keywords
+                && keywords.holdsAddresses()) {
+            throw SluiceException.illegalArgument("ordering the terms of an [ip] field by [_key] is not supported");
+        }
         Predicate<Object> wanted = filter.on(column);
         Aggregations.Bound bound = children.bind(scope);
         if (minCount == 0) noteEveryKey(scope, column, wanted);

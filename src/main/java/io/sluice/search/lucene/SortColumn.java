@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
+import io.sluice.mapping.MappedAddress;
 import io.sluice.mapping.MappedField;
 import io.sluice.mapping.Schema;
 import io.sluice.search.request.SortKey;
@@ -38,6 +39,8 @@ record SortColumn(SortField field, Function<Object, Object> shown, Function<Json
 
     private static SortColumn ofField(SortKey key, @Nullable MappedField mapped, LongSupplier nowMillis) {
         MappedField field = mapped != null ? mapped : standIn(key);
+        if (field instanceof MappedAddress)
+            throw SluiceException.illegalArgument("sorting by " + field + " is not supported");
         String name = mapped != null ? mapped.name() : ABSENT_FIELD;
         return field.requireDocValues() == MappedField.DocValues.KEYWORD
                 ? TextSorts.byKeyword(key, name)

@@ -6,17 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.TestCluster;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AdminIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--nodes=3");
@@ -126,6 +131,39 @@ class AdminIT {
     }
 
     @Test
+    void addressesAreFoundByValueNetworkAndRangeHoweverTheyAreSpelled() {
+        CLUSTER.createIndex("visits", "{\"mappings\": {\"properties\": {\"from\": {\"type\": \"ip\"}}}}");
+        for (String address : List.of("10.0.0.9", "::ffff:10.0.0.9", "10.0.0.10", "0:0::1")) {
+            CLUSTER.call("POST", "/visits/_doc?refresh", "{\"from\": \"" + address + "\"}")
+                    .ok();
+        }
+        Map.of(
+                        "{'term': {'from': '::1'}}",
+                        1,
+                        "{'term': {'from': '10.0.0.0/8'}}",
+                        3,
+                        "{'terms': {'from': ['10.0.0.9']}}",
+                        2,
+                        "{'range': {'from': {'gt': '10.0.0.9'}}}",
+                        1)
+                .forEach((query, count) -> assertThat(
+                                CLUSTER.call("POST", "/visits/_count", "{\"query\": " + query.replace('\'', '"') + "}")
+                                        .ok()
+                                        .path("count")
+                                        .asInt())
+                        .as(query)
+                        .isEqualTo(count));
+        assertThat(CLUSTER.call("POST", "/visits/_search", "{\"aggs\": {\"a\": {\"terms\": {\"field\": \"from\"}}}}")
+                        .ok()
+                        .findValuesAsText("key"))
+                .containsExactlyInAnyOrder("10.0.0.9", "10.0.0.10", "::1");
+        assertThat(CLUSTER.call("POST", "/visits/_doc", "{\"from\": \"example.com\"}")
+                        .status())
+                .isEqualTo(400);
+        assertThat(CLUSTER.get("/visits/_search?sort=from").body()).contains("not supported");
+    }
+
+    @Test
     void settingsTakeEffect() {
         CLUSTER.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
         CLUSTER.call(
@@ -178,7 +216,9 @@ class AdminIT {
                 .isFalse();
     }
 
+    /** Last, because the controller keeps primaries off a node for a while after it has been cut off. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void healthIsNotGreenWhileAReplicaRefuses() {
         CLUSTER.createIndex("items", "{\"settings\": {\"number_of_replicas\": 2}}");
         String replica = CLUSTER.nodesHolding("items", 0, false).getFirst();

@@ -72,7 +72,12 @@ final class ApiCaller {
     }
 
     private JsonNode description(String name) throws IOException {
-        return Json.MAPPER.readTree(descriptions.resolve(name + ".json").toFile());
+        // The two calls on the root path have nothing to describe, and a selection from the suite may leave them out.
+        String rootMethod = Map.of("info", "GET", "ping", "HEAD").get(name);
+        if (rootMethod == null)
+            return Json.MAPPER.readTree(descriptions.resolve(name + ".json").toFile());
+        return Json.MAPPER.readTree("{\"%s\": {\"url\": {\"paths\": [{\"path\": \"/\", \"methods\": [\"%s\"]}]}}}"
+                .formatted(name, rootMethod));
     }
 
     /** The path that uses the most arguments, among those whose variables are all given. */

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 record Case(String file, String name, List<JsonNode> steps) {
     private static final YAMLMapper YAML = new YAMLMapper();
     private static final Runtime.Version API_VERSION = version("3.8.0");
+
+    /** Sluice sends no deprecation warnings, so a case that expects one is run for its other assertions. */
     private static final Set<String> RUNNER_FEATURES = Set.of(
             "allowed_warnings",
             "arbitrary_key",
@@ -27,7 +29,8 @@ record Case(String file, String name, List<JsonNode> steps) {
             "headers",
             "node_selector",
             "stash_in_key",
-            "stash_in_path");
+            "stash_in_path",
+            "warnings");
 
     static List<Case> readAll(Path tests) throws IOException {
         List<Case> cases = new ArrayList<>();
