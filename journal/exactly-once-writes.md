@@ -45,3 +45,18 @@ documents and an in-memory log, a shard of up to 90,000 documents took:
 
 An update splices the source's bytes and builds no JSON tree. The guess was that this would be much faster. It took 4 to
 8 µs against 5 to 9 µs, which is nothing beside indexing. It stays because it leaves `49.90` and `1e3` as they were written.
+
+## Sharing threads between indices
+
+Shards first took turns with each other, and batches over 256 KiB had their own threads. That failed against a load
+into 200 shards: an 8.7 MB bulk is only 20 documents for each, so its batches counted as small, and a live index's update
+waited behind 200 of them. Indices now take turns first, and one index may hold three quarters of the request memory.
+
+| Single updates of another index, 8 clients, 30 s | p50 | p99 |
+|---|---|---|
+| No load (8 s) | 0.11 s | 0.26 to 0.34 s |
+| 36 bulk clients, turns by shard | 2.4 s | 8.9 s |
+| 36 bulk clients, turns by index | 0.16 s | 0.42 s |
+
+One run each, on three nodes with 1 GB heaps and `--processors 4`, the standard store, and a busy shared machine. In
+both the excess got 429, and the loaded index ended with exactly the acknowledged documents.

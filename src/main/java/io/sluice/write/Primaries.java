@@ -20,11 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +36,8 @@ public final class Primaries implements AutoCloseable {
     private final Schemas schemas;
     private final ClusterView cluster;
     private final PrimaryMemory memory = new PrimaryMemory(Runtime.getRuntime().maxMemory());
-    private final InFlight inFlight = new InFlight(Runtime.getRuntime().maxMemory() / 8);
-    private final ExecutorService small =
-            pool("write-small-", Math.max(2, Runtime.getRuntime().availableProcessors()));
-    private final ExecutorService large =
-            pool("write-large-", Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
-    private final ShardQueue.Pools pools = new ShardQueue.Pools(
-            small,
-            large,
-            task -> Thread.ofPlatform().name("write-slow").daemon().start(task));
+    private final WriteCapacity capacity = new WriteCapacity(
+            Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("write-expiry").daemon().factory());
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
@@ -60,24 +50,13 @@ public final class Primaries implements AutoCloseable {
         this.schemas = schemas;
         this.cluster = cluster;
         transport.register(Envelope.ACTION, (_, request) -> handleCall(request));
+        catalog.onChange(next -> capacity.forget(uuid -> next.byUuid(uuid) == null));
         cluster.onChange(_ -> wakeParked());
         var _ = timer.scheduleWithFixedDelay(
                 () -> active.values().forEach(ShardQueue::expire),
                 EXPIRY_PERIOD_SECONDS,
                 EXPIRY_PERIOD_SECONDS,
                 TimeUnit.SECONDS);
-    }
-
-    /** Its queue holds at most one task for each shard. What comes after its shutdown still gets an answer. */
-    private static ExecutorService pool(String name, int threads) {
-        return new ThreadPoolExecutor(
-                threads,
-                threads,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name, 0).daemon().factory(),
-                (task, _) -> Thread.startVirtualThread(task));
     }
 
     /** Opens a primary and replays the log into it, as {@link ShardHost#promote} describes. It blocks. */
@@ -100,7 +79,7 @@ public final class Primaries implements AutoCloseable {
 
     private void startedOrStopped(ShardId shard, PrimaryShard primary, Mappings mappings) {
         active.compute(shard, (_, queue) -> {
-            if (primary.isActive()) return new ShardQueue(primary, mappings, pools);
+            if (primary.isActive()) return new ShardQueue(primary, mappings, capacity.pools(shard.indexUuid()));
             return queue != null && queue.serves(primary) ? null : queue;
         });
         if (!parked.isEmpty() && !timer.isShutdown()) timer.execute(this::wakeParked);
@@ -108,19 +87,15 @@ public final class Primaries implements AutoCloseable {
 
     private CompletableFuture<byte[]> handleCall(byte[] request) {
         List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
-        for (Envelope envelope : new Decoder(request).list(Envelope::readFrom)) replies.add(admit(envelope));
+        for (Envelope envelope : new Decoder(request).list(Envelope::readFrom))
+            replies.add(capacity.admit(envelope, () -> handle(envelope)));
         return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> new Encoder()
                         .list(replies, (reply, out) -> reply.join().writeTo(out))
                         .toBytes());
     }
 
-    private CompletableFuture<ShardReply> admit(Envelope envelope) {
-        long cost = envelope.request().costBytes();
-        if (!inFlight.tryAcquire(cost)) {
-            return CompletableFuture.completedFuture(
-                    new ShardReply.Refused(inFlight.refusal("node [" + cluster.localNode() + "]")));
-        }
+    private CompletableFuture<ShardReply> handle(Envelope envelope) {
         return park(envelope)
                 .thenCompose(_ -> {
                     ShardQueue queue = active.get(envelope.shard());
@@ -129,8 +104,7 @@ public final class Primaries implements AutoCloseable {
                             : queue.handle(envelope);
                 })
                 .exceptionally(failure ->
-                        new ShardReply.Unknown(Failures.unwrap(failure).toString()))
-                .whenComplete((_, _) -> inFlight.release(cost));
+                        new ShardReply.Unknown(Failures.unwrap(failure).toString()));
     }
 
     /** Holds a request for a shard that this node is taking over, so that it is applied the moment that it starts. */
@@ -162,7 +136,6 @@ public final class Primaries implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
-        small.shutdown();
-        large.shutdown();
+        capacity.close();
     }
 }

@@ -27,9 +27,9 @@ final class ShardQueue {
     private final PrimaryShard primary;
     private final Mappings mappings;
     private final Pools pools;
-    private final SerialQueue turns = new SerialQueue();
-    private final SerialQueue merges = new SerialQueue();
-    private final SerialQueue finds = new SerialQueue();
+    private final TurnQueue turns = new TurnQueue(1);
+    private final TurnQueue merges = new TurnQueue(1);
+    private final TurnQueue finds = new TurnQueue(1);
     private final InFlight queued = new InFlight(MAX_QUEUED_BYTES);
     private final AtomicInteger forcedMerges = new AtomicInteger();
 
@@ -115,7 +115,7 @@ final class ShardQueue {
     }
 
     /** Runs slow work that needs no turn. */
-    private CompletableFuture<ShardReply> aside(SerialQueue queue, Callable<CompletableFuture<ShardReply>> work) {
+    private CompletableFuture<ShardReply> aside(TurnQueue queue, Callable<CompletableFuture<ShardReply>> work) {
         CompletableFuture<CompletableFuture<ShardReply>> result = new CompletableFuture<>();
         queue.submit(pools.blocking(), () -> complete(result, work));
         return result.thenCompose(Function.identity());

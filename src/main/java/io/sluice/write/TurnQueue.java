@@ -6,19 +6,27 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks one at a time, in order. It has at most one task in any pool, and goes to the back after each, so queues
- * that share a pool take turns however long each of them is. Its callers bound it.
+ * Starts tasks in order, a limited number at a time. It never has more than that in any pool, and goes to the back after
+ * each, so queues that share a pool take turns however long each of them is. Its callers bound it.
  */
-final class SerialQueue {
-    private final Queue<Task> tasks = new ArrayDeque<>();
+final class TurnQueue {
+    private final Queue<Task> waiting = new ArrayDeque<>();
+    private int freeSlots;
 
     private record Task(Executor pool, Runnable work) {}
+
+    TurnQueue(int slots) {
+        freeSlots = slots;
+    }
 
     void submit(Executor pool, Runnable work) {
         Task task = new Task(pool, work);
         synchronized (this) {
-            tasks.add(task);
-            if (tasks.size() > 1) return;
+            if (freeSlots == 0) {
+                waiting.add(task);
+                return;
+            }
+            freeSlots--;
         }
         start(task);
     }
@@ -35,7 +43,7 @@ final class SerialQueue {
     }
 
     private synchronized @Nullable Task finish() {
-        tasks.remove();
-        return tasks.peek();
+        if (waiting.isEmpty()) freeSlots++;
+        return waiting.poll();
     }
 }
