@@ -90,9 +90,9 @@ public final class IndexResources implements AutoCloseable {
      * @param heapBytes the most heap that copies of small files may take
      * @param recordedFileBytes files of this size or more are synced and recorded, so that a restart need not read them
      */
-    record Limits(long heapBytes, long recordedFileBytes, Duration auditInterval) {
+    record Limits(long heapBytes, long recordedFileBytes, long maxSegmentBytes, Duration auditInterval) {
         static Limits standard() {
-            return new Limits(Runtime.getRuntime().maxMemory() / 8, 32 << 20, Duration.ofSeconds(2));
+            return new Limits(Runtime.getRuntime().maxMemory() / 8, 32 << 20, 5L << 30, Duration.ofSeconds(2));
         }
     }
 }

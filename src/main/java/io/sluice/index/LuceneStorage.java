@@ -106,7 +106,7 @@ public final class LuceneStorage implements ShardStorage {
                         reader,
                         analyzer,
                         link,
-                        new ShardWriter.Home(folder, cores, audit, resources.mergeLanes()));
+                        new ShardWriter.Home(folder, cores, audit, resources));
                 writer = opened;
                 lastWriterTerm = term;
                 return opened;

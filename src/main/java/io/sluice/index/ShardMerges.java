@@ -50,11 +50,11 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     }
 
     /** Tuned for a flush of some tens of documents each second. */
-    static MergePolicy policy() {
+    static MergePolicy policy(long maxSegmentBytes) {
         TieredMergePolicy policy = new TieredMergePolicy()
                 .setFloorSegmentMB(0.25)
                 .setSegmentsPerTier(10)
-                .setMaxMergedSegmentMB(5 * 1024);
+                .setMaxMergedSegmentMB(maxSegmentBytes / (double) (1 << 20));
         policy.setNoCFSRatio(1.0);
         return new OneMergeWrappingMergePolicy(policy, WatchedMerge::new);
     }
@@ -69,7 +69,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private synchronized void submit(MergeSource source, WatchedMerge merge) {
         Job job = new Job(source, merge);
         jobs.add(job);
-        job.ticket = home.mergeLanes().submit(merge.estimatedMergeBytes, job);
+        job.ticket = home.resources().mergeLanes().submit(merge.estimatedMergeBytes, job);
         merge.aborted.thenRun(job.ticket::skipQueue);
         if (cancelled) merge.setAborted();
     }

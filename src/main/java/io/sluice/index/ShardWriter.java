@@ -44,7 +44,7 @@ public final class ShardWriter implements Closeable {
     private boolean closed;
 
     /** What a writer shares with its storage. */
-    record Home(ShardFolder folder, SegmentCores cores, FileAudit audit, MergeLanes mergeLanes) {}
+    record Home(ShardFolder folder, SegmentCores cores, FileAudit audit, IndexResources resources) {}
 
     /** Everything written before it was taken. Its files stay readable until it is released. */
     public record Capture(List<IndexFile> files, byte[] readerState, Runnable release) {}
@@ -78,7 +78,7 @@ public final class ShardWriter implements Closeable {
                 .setCodec(SluiceCodec.INSTANCE)
                 .setUseCompoundFile(true)
                 .setRAMBufferSizeMB(RAM_BUFFER_MB)
-                .setMergePolicy(ShardMerges.policy())
+                .setMergePolicy(ShardMerges.policy(home.resources().limits().maxSegmentBytes()))
                 .setMergeScheduler(merges)
                 .setMaxFullFlushMergeWaitMillis(0);
         return config.setMergedSegmentWarmer(merges);

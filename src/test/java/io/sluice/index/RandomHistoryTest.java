@@ -68,7 +68,7 @@ class RandomHistoryTest {
     void everyCopyShowsExactlyWhatWasPublished(long seed) throws IOException {
         Random random = new Random(seed);
         // Small limits send some files through each of the heap, the mapping and the record of verified files.
-        var limits = new IndexResources.Limits(seed % 2 == 0 ? 100_000 : 50_000_000, 50_000, Duration.ofMillis(20));
+        var limits = new IndexResources.Limits(seed % 2 == 0 ? 100_000 : 50_000_000, 50_000, 1 << 30, Duration.ofMillis(20));
         link.onMerge = _ -> new CompletableFuture<Void>().completeOnTimeout(null, 10, TimeUnit.MILLISECONDS);
         try (IndexResources resources = new IndexResources(limits)) {
             for (int i = 0; i < 3; i++) nodes.add(new Node(root.resolve("node" + i), resources));
