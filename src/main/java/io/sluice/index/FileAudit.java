@@ -1,5 +1,8 @@
 package io.sluice.index;
 
+import java.time.Duration;
+
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.function.Consumer;
@@ -13,6 +16,8 @@ import org.slf4j.LoggerFactory;
  */
 final class FileAudit {
     private static final Logger LOG = LoggerFactory.getLogger(FileAudit.class);
+    /** Holds a scrub under 250 MB a second, which leaves the disk to searches. */
+    private static final Duration SCRUB_PAUSE = Duration.ofMillis(1);
 
     private final ShardFolder folder;
     private final long recordedFileBytes;
@@ -26,8 +31,9 @@ final class FileAudit {
 
     void watch() {
         for (WholeFile file : folder.wholeFiles()) {
+            if (SegmentFiles.isCheckedOnEveryRead(file.file.name())) continue;
             try {
-                if (file.heapCopy == null && !FileStamp.of(file.path).equals(file.stamp)) verify(file);
+                if (!FileStamp.of(file.path).equals(file.stamp)) verify(file, Duration.ZERO);
             } catch (IOException e) {
                 reportDamage(file, e);
             }
@@ -37,7 +43,7 @@ final class FileAudit {
     void scrub() {
         for (WholeFile file : folder.wholeFiles()) {
             try {
-                if (file.needsChecksum) verify(file);
+                if (file.needsChecksum) verify(file, SCRUB_PAUSE);
             } catch (IOException e) {
                 reportDamage(file, e);
             }
@@ -48,23 +54,22 @@ final class FileAudit {
         }
     }
 
-    /** Has every file that is read from disk checked again soon. */
+    /** Has every file checked again soon. */
     void doubtAll() {
-        for (WholeFile file : folder.wholeFiles()) file.needsChecksum = file.heapCopy == null;
+        for (WholeFile file : folder.wholeFiles()) file.needsChecksum = true;
     }
 
     /** Checks a file now, and throws if it is damaged. */
-    private void verify(WholeFile file) throws IOException {
+    private void verify(WholeFile file, Duration pause) throws IOException {
         file.needsChecksum = false;
         FileStamp stamp = FileStamp.of(file.path);
-        if (!WholeFile.matches(file.path, file.file)) throw new IOException("wrong length or checksum");
+        if (!WholeFile.matches(file.path, file.file, pause)) throw new IOException("wrong length or checksum");
         if (!stamp.equals(file.stamp)) file.recorded = false;
         file.stamp = stamp;
     }
 
     private void syncAndRecord(WholeFile file) {
         FileStamp stamp = file.stamp;
-        if (stamp == null) return;
         try (FileChannel channel = FileChannel.open(file.path)) {
             channel.force(true);
             folder.record(file, stamp);

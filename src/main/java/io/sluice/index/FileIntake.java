@@ -1,5 +1,8 @@
 package io.sluice.index;
 
+import java.time.Duration;
+
+
 import io.sluice.common.CorruptDataException;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
@@ -66,16 +69,13 @@ final class FileIntake {
 
     private boolean adopt(IndexFile file, Path path, FileStamp stamp) throws IOException {
         if (file.length() >= recordedFileBytes && stamp.isRecorded(path, file)) {
-            WholeFile trusted = folder.markWhole(file, null);
+            WholeFile trusted = folder.markWhole(file);
             trusted.recorded = true;
             trusted.needsChecksum = true;
             return true;
         }
-        byte[] content = file.length() <= WholeFile.SMALL_BYTES ? Files.readAllBytes(path) : null;
-        boolean right = content == null
-                ? WholeFile.matches(path, file)
-                : WholeFile.describe(file.name(), content).equals(file);
-        if (right) folder.markWhole(file, content);
+        boolean right = WholeFile.matches(path, file);
+        if (right) folder.markWhole(file);
         return right;
     }
 
@@ -100,7 +100,7 @@ final class FileIntake {
         long size = channel.size();
         if (progress == null || !progress.file().equals(file) || progress.position() > size) {
             long position = size <= file.length() ? size : 0;
-            progress = new Progress(file, position, WholeFile.checksumOf(channel, position));
+            progress = new Progress(file, position, WholeFile.checksumOf(channel, position, Duration.ZERO));
         }
         // A write that hit a full disk may have left bytes that the checksum does not cover.
         channel.truncate(progress.position());
@@ -146,7 +146,6 @@ final class FileIntake {
         private final FileChannel channel;
         private final IndexFile file;
         private final CRC32C checksum;
-        private final byte @Nullable [] content;
         private long position;
         private boolean closed;
 
@@ -155,8 +154,6 @@ final class FileIntake {
             this.file = progress.file();
             this.checksum = progress.checksum();
             this.position = progress.position();
-            this.content =
-                    position == 0 && file.length() <= WholeFile.SMALL_BYTES ? new byte[(int) file.length()] : null;
         }
 
         @Override
@@ -170,7 +167,6 @@ final class FileIntake {
             if (length > file.length() - position) throw tooLong(file);
             SpillingOutput.writeFully(channel, position, bytes, offset, length);
             checksum.update(bytes, offset, length);
-            if (content != null) System.arraycopy(bytes, offset, content, (int) position, length);
             position += length;
         }
 
@@ -185,7 +181,7 @@ final class FileIntake {
                     folder.discard(file.name());
                     throw new CorruptDataException("expected " + file + " but received " + received);
                 }
-                folder.markWhole(file, content);
+                folder.markWhole(file);
                 folder.keep(file.name());
             } finally {
                 release(file.name());

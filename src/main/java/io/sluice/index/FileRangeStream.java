@@ -1,5 +1,7 @@
 package io.sluice.index;
 
+import java.nio.file.NoSuchFileException;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -22,7 +24,12 @@ final class FileRangeStream extends InputStream {
     FileRangeStream(WholeFile file, long offset, long length, FileAudit audit) throws IOException {
         this.file = file;
         this.audit = audit;
-        this.channel = FileChannel.open(file.path);
+        try {
+this.channel = FileChannel.open(file.path);
+} catch (NoSuchFileException e) {
+audit.reportDamage(file, e);
+throw e;
+}
         this.checksum = length == file.file.length() ? new CRC32C() : null;
         this.position = offset;
         this.end = offset + length;

@@ -27,11 +27,6 @@ class FolderDirectory extends BaseDirectory {
         this.pageIn = pageIn;
     }
 
-    static IndexInput inputOver(String name, byte[] content) {
-        ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
-        return new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(buffer)), name);
-    }
-
     @Override
     public String[] listAll() {
         return folder.wholeFiles().stream()

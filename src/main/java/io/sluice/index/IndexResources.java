@@ -13,12 +13,11 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The threads and memory that all the shards of one node share. */
+/** The threads that all the shards of one node share. */
 public final class IndexResources implements AutoCloseable {
     private static final int MAX_QUEUED_RELEASES = 4096;
 
     private final Limits limits;
-    private final AtomicLong heapBytesLeft;
     private final MergeLanes mergeLanes = new MergeLanes(Runtime.getRuntime().availableProcessors());
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(daemons("file-watch"));
     private final ScheduledExecutorService scrubber = Executors.newSingleThreadScheduledExecutor(daemons("file-scrub"));
@@ -38,7 +37,6 @@ public final class IndexResources implements AutoCloseable {
 
     IndexResources(Limits limits) {
         this.limits = limits;
-        this.heapBytesLeft = new AtomicLong(limits.heapBytes());
         long pause = limits.auditInterval().toMillis();
         watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);
         scrubber.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::scrub), pause, pause, TimeUnit.MILLISECONDS);
@@ -65,19 +63,6 @@ public final class IndexResources implements AutoCloseable {
         return releaser;
     }
 
-    boolean tryReserveHeap(int bytes) {
-        return heapBytesLeft.getAndUpdate(left -> left >= bytes ? left - bytes : left) >= bytes;
-    }
-
-    void releaseHeap(int bytes) {
-        heapBytesLeft.addAndGet(bytes);
-    }
-
-    /** The heap that copies of small files take now. */
-    public long heapBytesUsed() {
-        return limits.heapBytes() - heapBytesLeft.get();
-    }
-
     /** Close the shards first. */
     @Override
     public void close() {
@@ -87,12 +72,13 @@ public final class IndexResources implements AutoCloseable {
     }
 
     /**
-     * @param heapBytes the most heap that copies of small files may take
+     * Sizes and intervals that only tests and benchmarks change.
+     *
      * @param recordedFileBytes files of this size or more are synced and recorded, so that a restart need not read them
      */
-    record Limits(long heapBytes, long recordedFileBytes, long maxSegmentBytes, Duration auditInterval) {
+    record Limits(long recordedFileBytes, long maxSegmentBytes, Duration auditInterval) {
         static Limits standard() {
-            return new Limits(Runtime.getRuntime().maxMemory() / 8, 32 << 20, 5L << 30, Duration.ofSeconds(2));
+            return new Limits(32 << 20, 5L << 30, Duration.ofSeconds(2));
         }
     }
 }

@@ -117,7 +117,7 @@ public final class LuceneStorage implements ShardStorage {
     private CheckpointReader openReader(Snapshot snapshot, @Nullable View previous) throws IOException {
         try {
             return CheckpointReader.open(snapshot, previous == null ? null : previous.reader, folder, cores);
-        } catch (CorruptIndexException | CorruptDataException | EOFException e) {
+        } catch (IOException | CorruptDataException e) {
             audit.doubtAll();
             throw e;
         }
@@ -138,7 +138,6 @@ public final class LuceneStorage implements ShardStorage {
         Objects.checkFromIndexSize(offset, length, file.length());
         WholeFile whole = folder.require(file.name());
         if (!whole.file.equals(file)) throw new NoSuchFileException(file + " is not the local " + whole.file);
-        if (whole.heapCopy != null) return new ByteArrayInputStream(whole.heapCopy, (int) offset, (int) length);
         return new FileRangeStream(whole, offset, length, audit);
     }
 

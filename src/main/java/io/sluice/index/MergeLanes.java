@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * refreshes and searches, and one that takes minutes delays none that takes milliseconds.
  */
 final class MergeLanes {
-    private static final long SMALL_BYTES = 16L << 20;
+    private static final long SMALL_BYTES = 64L << 20;
     private static final long MEDIUM_BYTES = 512L << 20;
 
     /** Its threads end when idle. It has one for each slot in use and one for each merge that is held. */
@@ -22,8 +22,8 @@ final class MergeLanes {
     private final Lane large;
 
     MergeLanes(int cores) {
-        this.small = new Lane(Math.clamp(cores / 4, 1, 8));
-        this.medium = new Lane(Math.clamp(cores / 8, 1, 2));
+        this.small = new Lane(Math.clamp(cores / 2, 2, 16));
+        this.medium = new Lane(Math.clamp(cores / 4, 1, 4));
         this.large = new Lane(Math.clamp(cores / 8, 1, 2));
     }
 

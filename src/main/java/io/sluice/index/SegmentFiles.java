@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The names of a shard's files. Each holds a number that starts with its term, so no two terms share a name. */
 final class SegmentFiles {
-    static final String DATA = ".cfs";
+    static final String DATA  = ".cfs";
     static final String INFO = ".si";
     private static final String ENTRIES = ".cfe";
     private static final String BITMAP = ".del";
@@ -23,6 +23,11 @@ final class SegmentFiles {
 
     static String bitmap(String segment, long number) {
         return segment + "_" + Long.toString(number, Character.MAX_RADIX) + BITMAP;
+    }
+
+    /** Lucene reads these two whole, and tests their checksums, each time that it opens the segment. */
+    static boolean isCheckedOnEveryRead(String name) {
+        return name.endsWith(ENTRIES) || name.endsWith(INFO);
     }
 
     static boolean isShipped(String name) {

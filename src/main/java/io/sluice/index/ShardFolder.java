@@ -99,8 +99,8 @@ final class ShardFolder {
     }
 
     IndexInput openInput(String name, IOContext context) throws IOException {
-        byte[] heapCopy = require(name).heapCopy;
-        return heapCopy == null ? mapped.openInput(name, context) : FolderDirectory.inputOver(name, heapCopy);
+        require(name);
+        return mapped.openInput(name, context);
     }
 
     /** Opens a file that the caller has pinned, to write it or to go on writing it. */
@@ -112,15 +112,13 @@ final class ShardFolder {
                 pathOf(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     }
 
-    /** Declares a file on disk whole. The caller gives its content if it is small and at hand. */
-    synchronized WholeFile markWhole(IndexFile file, byte @Nullable [] content) throws IOException {
+    /** Declares a file on disk whole. */
+    synchronized WholeFile markWhole(IndexFile file) throws IOException {
         ensureOpen();
         Path filePath = pathOf(file.name());
-        WholeFile added = content != null && resources.tryReserveHeap(content.length)
-                ? new WholeFile(file, filePath, content, null)
-                : new WholeFile(file, filePath, null, FileStamp.of(filePath));
+        WholeFile added = new WholeFile(file, filePath, FileStamp.of(filePath));
         unproven.remove(file.name());
-        releaseHeap(whole.put(file.name(), added));
+        whole.put(file.name(), added);
         return added;
     }
 
@@ -180,7 +178,6 @@ final class ShardFolder {
     /** Deletes a file whoever holds it. Readers that have it open are not disturbed. */
     synchronized void discard(String name) {
         WholeFile removed = whole.remove(name);
-        releaseHeap(removed);
         if ((!unproven.remove(name) && removed == null) || closed) return;
         Path file = pathOf(name);
         try {
@@ -204,10 +201,6 @@ final class ShardFolder {
         }
     }
 
-    private void releaseHeap(@Nullable WholeFile file) {
-        if (file != null && file.heapCopy != null) resources.releaseHeap(file.heapCopy.length);
-    }
-
     void ensureOpen() throws IOException {
         if (closed) throw new IOException("the shard in " + path + " is closed");
     }
@@ -215,7 +208,6 @@ final class ShardFolder {
     synchronized void close(boolean deleteFiles) throws IOException {
         if (closed) return;
         closed = true;
-        whole.values().forEach(this::releaseHeap);
         whole.clear();
         if (deleteFiles) IOUtils.rm(path);
     }

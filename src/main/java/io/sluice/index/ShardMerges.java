@@ -49,11 +49,11 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         this.onFailure = onFailure;
     }
 
-    /** Tuned for a flush of some tens of documents each second. */
+    /** A high floor folds one-second flushes away early: each segment costs searches more than merging it does. */
     static MergePolicy policy(long maxSegmentBytes) {
         TieredMergePolicy policy = new TieredMergePolicy()
-                .setFloorSegmentMB(0.25)
-                .setSegmentsPerTier(10)
+                .setFloorSegmentMB(16)
+                .setSegmentsPerTier(8)
                 .setMaxMergedSegmentMB(maxSegmentBytes / (double) (1 << 20));
         policy.setNoCFSRatio(1.0);
         return new OneMergeWrappingMergePolicy(policy, WatchedMerge::new);

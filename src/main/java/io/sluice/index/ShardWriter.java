@@ -75,7 +75,7 @@ public final class ShardWriter implements Closeable {
                 .setOpenMode(IndexWriterConfig.OpenMode.APPEND)
                 .setIndexDeletionPolicy(Promotion.KEEP_NO_COMMIT)
                 .setCommitOnClose(false)
-                .setCodec(SluiceCodec.INSTANCE)
+                .setCodec(SluiceCodec.INSTANCE).setIndexSort(MetadataFields.ORDER)
                 .setUseCompoundFile(true)
                 .setRAMBufferSizeMB(RAM_BUFFER_MB)
                 .setMergePolicy(ShardMerges.policy(home.resources().limits().maxSegmentBytes()))

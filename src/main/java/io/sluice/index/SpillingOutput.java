@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpillingOutput extends IndexOutput {
     private static final int FIRST_BUFFER_BYTES = 512;
+    /** Just under the size at which the collector gives an array a region of its own. */
+    private static final int MAX_BUFFER_BYTES = 500_000;
     /** The JDK copies each write through a native buffer of the same size, and keeps that for the thread's life. */
     private static final int MAX_WRITE_BYTES = 512 << 10;
 
@@ -75,10 +77,10 @@ final class SpillingOutput extends IndexOutput {
     }
 
     private void makeRoom(long wanted) throws IOException {
-        if (buffer.length == WholeFile.SMALL_BYTES) spill();
+        if (buffer.length == MAX_BUFFER_BYTES) spill();
         else
             buffer = Arrays.copyOf(
-                    buffer, Math.clamp(Math.max(buffered + wanted, 2L * buffered), 0, WholeFile.SMALL_BYTES));
+                    buffer, Math.clamp(Math.max(buffered + wanted, 2L * buffered), 0, MAX_BUFFER_BYTES));
     }
 
     private void spill() throws IOException {
@@ -112,9 +114,8 @@ final class SpillingOutput extends IndexOutput {
     public void close() throws IOException {
         if (closed) return;
         closed = true;
-        byte[] content = channel == null ? Arrays.copyOf(buffer, buffered) : null;
-        if (content != null && !SegmentFiles.isShipped(getName())) {
-            directory.keepInMemory(getName(), content);
+        if (channel == null && !SegmentFiles.isShipped(getName())) {
+            directory.keepInMemory(getName(), Arrays.copyOf(buffer, buffered));
             return;
         }
         try {
@@ -122,6 +123,6 @@ final class SpillingOutput extends IndexOutput {
         } finally {
             IOUtils.close(channel);
         }
-        directory.folder.markWhole(new IndexFile(getName(), spilled, (int) fileChecksum.getValue()), content);
+        directory.folder.markWhole(new IndexFile(getName(), spilled, (int) fileChecksum.getValue()));
     }
 }

@@ -1,5 +1,12 @@
 package io.sluice.index;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+
+import org.apache.lucene.store.ByteBuffersDataInput;
+import org.apache.lucene.store.ByteBuffersIndexInput;
+import java.nio.ByteOrder;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -69,7 +76,9 @@ final class WriterDirectory extends FolderDirectory {
     @Override
     public IndexInput openInput(String name, IOContext context) throws IOException {
         byte[] content = inMemory.get(name);
-        return content == null ? super.openInput(name, context) : inputOver(name, content);
+        if (content == null) return super.openInput(name, context);
+        ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+        return new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(buffer)), name);
     }
 
     @Override

@@ -40,7 +40,7 @@ final class Bucket {
                 files.put(file.name(), in.readAllBytes());
             }
         }
-        assertThat(WholeFile.describe(file.name(), content(file))).isEqualTo(file);
+        assertThat(Shards.describe(file.name(), content(file))).isEqualTo(file);
     }
 
     byte[] content(IndexFile file) {

@@ -13,7 +13,6 @@ class IndexWarmUpTest {
         try (IndexResources resources = new IndexResources()) {
             IndexWarmUp.run(root.resolve("warm-up"), resources);
             assertThat(root).isEmptyDirectory();
-            assertThat(resources.heapBytesUsed()).isZero();
         }
     }
 }

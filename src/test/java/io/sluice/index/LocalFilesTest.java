@@ -34,7 +34,7 @@ class LocalFilesTest {
 
     private final List<IOException> damage = new CopyOnWriteArrayList<>();
     private final IndexResources resources =
-            new IndexResources(new IndexResources.Limits(1 << 20, LARGE, 1 << 30, Duration.ofMillis(10)));
+            new IndexResources(new IndexResources.Limits(LARGE, 1 << 30, Duration.ofMillis(10)));
     private LuceneStorage storage;
 
     @BeforeEach
@@ -55,7 +55,7 @@ class LocalFilesTest {
     }
 
     private static IndexFile file(int length) {
-        return WholeFile.describe("_" + length + ".cfs", content(length));
+        return Shards.describe("_" + length + ".cfs", content(length));
     }
 
     /** Sends the file's bytes up to {@code end}, finishes if that is all, and returns where it began. */
@@ -135,7 +135,7 @@ class LocalFilesTest {
         Shards.flipBit(pathOf(file), 12_345);
         // Rot leaves the file system's stamp as the record has it.
         FileStamp.of(pathOf(file)).record(pathOf(file), file);
-        try (IndexResources idle = new IndexResources(new IndexResources.Limits(0, LARGE, 1 << 30, Duration.ofHours(1)))) {
+        try (IndexResources idle = new IndexResources(new IndexResources.Limits(LARGE, 1 << 30, Duration.ofHours(1)))) {
             LuceneStorage unaudited = LuceneStorage.open(folder, idle, damage::add);
             assertThat(unaudited.has(file)).isTrue();
             unaudited.close(false);

@@ -85,6 +85,7 @@ final class MeasuredShard implements Closeable {
             for (int count = in.read(buffer); count > 0; count = in.read(buffer)) download.append(buffer, 0, count);
             download.finish();
         }
+        if (file.length() > 4 << 20) add("files over 4 MB per 1000", 1000);
         add(SegmentFiles.of(IndexFileNames.parseSegmentName(file.name())).contains(file.name()) ? "segment KB" : "bitmap KB", file.length() / 1e3);
     }
 

@@ -67,8 +67,8 @@ class RandomHistoryTest {
     @org.junit.jupiter.params.provider.MethodSource("seeds")
     void everyCopyShowsExactlyWhatWasPublished(long seed) throws IOException {
         Random random = new Random(seed);
-        // Small limits send some files through each of the heap, the mapping and the record of verified files.
-        var limits = new IndexResources.Limits(seed % 2 == 0 ? 100_000 : 50_000_000, 50_000, 1 << 30, Duration.ofMillis(20));
+        // A small limit has some files recorded as verified.
+        var limits = new IndexResources.Limits(50_000, 1 << 30, Duration.ofMillis(20));
         link.onMerge = _ -> new CompletableFuture<Void>().completeOnTimeout(null, 10, TimeUnit.MILLISECONDS);
         try (IndexResources resources = new IndexResources(limits)) {
             for (int i = 0; i < 3; i++) nodes.add(new Node(root.resolve("node" + i), resources));
@@ -99,7 +99,7 @@ class RandomHistoryTest {
             }
             publish(primary, writer);
             writer.close();
-            checkNothingLeaks(resources);
+            checkNothingLeaks();
         }
         assertThat(link.failures).isEmpty();
     }
@@ -165,7 +165,7 @@ class RandomHistoryTest {
         follow(node);
     }
 
-    private void checkNothingLeaks(IndexResources resources) throws IOException {
+    private void checkNothingLeaks() throws IOException {
         Set<String> needed = Bucket.namesOf(Objects.requireNonNull(snapshot).files());
         for (Node node : nodes) {
             follow(node);
@@ -173,6 +173,5 @@ class RandomHistoryTest {
             node.storage.close(true);
         }
         assertThat(root).isEmptyDirectory();
-        assertThat(resources.heapBytesUsed()).isZero();
     }
 }

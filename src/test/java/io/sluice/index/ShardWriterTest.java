@@ -1,5 +1,8 @@
 package io.sluice.index;
 
+import java.util.HashMap;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,6 +80,20 @@ class ShardWriterTest extends ShardTestBase {
                             new StoredDocuments(view.reader()).read(doc, true).source(), source))
                     .isTrue();
         }
+    }
+
+    @Test
+    void sourcesOnBothSidesOfTheCompressedSizeComeBackWhole() throws IOException {
+        Map<String, String> written = new HashMap<>();
+        for (int length = 4050; length < 4110; length++) {
+            String source = "ab ".repeat(length).substring(0, length);
+            written.put("item" + length, source);
+            Shards.put(writer, "item" + length, length, source);
+            if (length % 20 == 0) writer.flush();
+        }
+        writer.forceMerge(1);
+        refresh();
+        assertThat(Shards.documents(replica)).isEqualTo(written);
     }
 
     @Test

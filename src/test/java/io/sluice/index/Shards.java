@@ -1,5 +1,8 @@
 package io.sluice.index;
 
+import java.util.zip.CRC32C;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.shard.IndexFile;
@@ -43,7 +46,14 @@ final class Shards {
     static void put(ShardWriter writer, String id, long version, String source) throws IOException {
         List<IndexableField> fields = List.of(
                 new TextField("text", source, Field.Store.NO), new LongField("version", version, Field.Store.NO));
-        writer.put(id, "seller", version, version, 1, source.getBytes(StandardCharsets.UTF_8), fields, false);
+        String routing = version % 5 == 0 ? null : "seller" + version % 7;
+        writer.put(id, routing, version, version, 1, source.getBytes(StandardCharsets.UTF_8), fields, false);
+    }
+
+    static IndexFile describe(String name, byte[] content) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(content);
+        return new IndexFile(name, content.length, (int) checksum.getValue());
     }
 
     static ShardView view(LuceneStorage storage) {
