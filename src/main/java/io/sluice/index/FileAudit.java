@@ -1,10 +1,8 @@
 package io.sluice.index;
 
-import java.time.Duration;
-
-
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,16 +1,13 @@
 package io.sluice.index;
 
-import java.time.Duration;
-
-
 import io.sluice.common.CorruptDataException;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

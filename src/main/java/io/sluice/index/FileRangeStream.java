@@ -1,11 +1,10 @@
 package io.sluice.index;
 
-import java.nio.file.NoSuchFileException;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +24,11 @@ final class FileRangeStream extends InputStream {
         this.file = file;
         this.audit = audit;
         try {
-this.channel = FileChannel.open(file.path);
-} catch (NoSuchFileException e) {
-audit.reportDamage(file, e);
-throw e;
-}
+            this.channel = FileChannel.open(file.path);
+        } catch (NoSuchFileException e) {
+            audit.reportDamage(file, e);
+            throw e;
+        }
         this.checksum = length == file.file.length() ? new CRC32C() : null;
         this.position = offset;
         this.end = offset + length;

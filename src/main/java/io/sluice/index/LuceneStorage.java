@@ -6,8 +6,6 @@ import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
-import java.io.ByteArrayInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -20,7 +18,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.IndexReader;
@@ -102,11 +99,7 @@ public final class LuceneStorage implements ShardStorage {
             try (View served = acquireView();
                     CheckpointReader reader = openReader(start, served)) {
                 ShardWriter opened = new ShardWriter(
-                        term,
-                        reader,
-                        analyzer,
-                        link,
-                        new ShardWriter.Home(folder, cores, audit, resources));
+                        term, reader, analyzer, link, new ShardWriter.Home(folder, cores, audit, resources));
                 writer = opened;
                 lastWriterTerm = term;
                 return opened;

@@ -1,8 +1,5 @@
 package io.sluice.index;
 
-import org.apache.lucene.search.Sort;
-import org.apache.lucene.search.SortField;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.Field;
@@ -11,6 +8,8 @@ import org.apache.lucene.document.SortedDocValuesField;
 import org.apache.lucene.document.StoredField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
 import org.apache.lucene.util.BytesRef;
 
 /** The fields that every document has beside those of its mapping. */
@@ -38,9 +37,9 @@ public final class MetadataFields {
         fields.add(new StringField(ID, id, Field.Store.NO));
         fields.add(new SortedDocValuesField(ID, id));
         if (document.routing() != null) {
-fields.add(new StringField(ROUTING, document.routing(), Field.Store.NO));
-fields.add(new NumericDocValuesField(ROUTING, document.routing().hashCode()));
-}
+            fields.add(new StringField(ROUTING, document.routing(), Field.Store.NO));
+            fields.add(new NumericDocValuesField(ROUTING, document.routing().hashCode()));
+        }
         fields.add(new NumericDocValuesField(SEQ_NO, document.seqNo()));
         fields.add(new StoredField(HEADER, document.encodeHeader()));
         fields.add(new StoredField(SOURCE, document.source()));

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The names of a shard's files. Each holds a number that starts with its term, so no two terms share a name. */
 final class SegmentFiles {
-    static final String DATA  = ".cfs";
+    static final String DATA = ".cfs";
     static final String INFO = ".si";
     private static final String ENTRIES = ".cfe";
     private static final String BITMAP = ".del";

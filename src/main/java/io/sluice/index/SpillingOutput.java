@@ -79,8 +79,7 @@ final class SpillingOutput extends IndexOutput {
     private void makeRoom(long wanted) throws IOException {
         if (buffer.length == MAX_BUFFER_BYTES) spill();
         else
-            buffer = Arrays.copyOf(
-                    buffer, Math.clamp(Math.max(buffered + wanted, 2L * buffered), 0, MAX_BUFFER_BYTES));
+            buffer = Arrays.copyOf(buffer, Math.clamp(Math.max(buffered + wanted, 2L * buffered), 0, MAX_BUFFER_BYTES));
     }
 
     private void spill() throws IOException {

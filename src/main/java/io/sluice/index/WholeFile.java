@@ -1,17 +1,14 @@
 package io.sluice.index;
 
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
-
-
 import io.sluice.shard.IndexFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** A local file that has the bytes its {@link IndexFile} describes, and what the audit still owes it. */
 final class WholeFile {

@@ -5,10 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
-
 
 /**
  * Bytes and CPU per refresh on a shard with very many documents, a tenth of them deleted. They are tiny, so that it
@@ -25,7 +23,8 @@ public final class AgedShardBenchmark {
         int documents = Integer.parseInt(arguments[1]);
         int refreshes = Integer.parseInt(arguments[2]);
         var standard = IndexResources.Limits.standard();
-        var limits = new IndexResources.Limits(standard.recordedFileBytes(), MAX_SEGMENT_BYTES, standard.auditInterval());
+        var limits =
+                new IndexResources.Limits(standard.recordedFileBytes(), MAX_SEGMENT_BYTES, standard.auditInterval());
         try (MeasuredShard shard = new MeasuredShard(Path.of(arguments[0]), Shards.ANALYZER, limits)) {
             IntStream.range(0, documents).parallel().forEach(item -> put(shard.writer, item, true));
             shard.refresh();

@@ -1,7 +1,17 @@
 package io.sluice.index;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.bench.traffic.Listing;
+import io.sluice.bench.traffic.Marketplace;
+import io.sluice.bench.traffic.Part;
+import io.sluice.bench.traffic.Search;
+import io.sluice.bench.traffic.SearchStream;
+import io.sluice.bench.traffic.UpdateStream;
+import io.sluice.bench.traffic.Write;
 import io.sluice.common.Json;
+import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.Schema;
+import io.sluice.query.QueryCompiler;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -11,26 +21,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSortField;
 import org.apache.lucene.search.TopDocs;
-
-import io.sluice.bench.traffic.Listing;
-import io.sluice.bench.traffic.Marketplace;
-import io.sluice.bench.traffic.Part;
-import io.sluice.bench.traffic.Search;
-import io.sluice.bench.traffic.SearchStream;
-import io.sluice.bench.traffic.UpdateStream;
-import io.sluice.bench.traffic.Write;
-import io.sluice.mapping.DocumentParser;
-import io.sluice.mapping.Schema;
-import io.sluice.query.QueryCompiler;
 
 /**
  * What one second of the standard traffic costs one shard in Lucene, with no caches: 62 updates, a refresh, and a
@@ -57,7 +55,8 @@ public final class ListingShardBenchmark {
         ObjectNode mappings = Json.object().set("properties", Json.MAPPER.readTree(Listing.MAPPED_FIELDS));
         Schema schema = Schema.of(Json.object(), mappings);
         Marketplace market = new Marketplace(1, Integer.parseInt(arguments[1]), 1);
-        try (var shard = new MeasuredShard(Path.of(arguments[0]), schema.indexAnalyzer(), IndexResources.Limits.standard())) {
+        try (var shard =
+                new MeasuredShard(Path.of(arguments[0]), schema.indexAnalyzer(), IndexResources.Limits.standard())) {
             new ListingShardBenchmark(market, schema, shard).run(Integer.parseInt(arguments[2]));
         }
     }
@@ -68,8 +67,11 @@ public final class ListingShardBenchmark {
             for (Write write : load.next()) put(write, sourceOf(write), true);
             shard.refresh();
         }
-        Iterator<Write> writes = Stream.generate(updates::nextBulk).flatMap(List::stream).iterator();
-        List<SearchStream> searches = KINDS.stream().map(kind -> new SearchStream(market, kind, false, 1, 0)).toList();
+        Iterator<Write> writes =
+                Stream.generate(updates::nextBulk).flatMap(List::stream).iterator();
+        List<SearchStream> searches = KINDS.stream()
+                .map(kind -> new SearchStream(market, kind, false, 1, 0))
+                .toList();
         for (int refresh = -refreshes / 2; refresh < refreshes; refresh++) {
             if (refresh == 0) shard.resetTotals();
             for (int i = 0; i < UPDATES_PER_REFRESH; i++) apply(writes.next());
@@ -78,7 +80,10 @@ public final class ListingShardBenchmark {
                 IndexSearcher searcher = new IndexSearcher(view.reader());
                 searcher.setQueryCache(null);
                 for (int i = 0; i < KINDS.size() * SEARCHES_PER_KIND; i++) {
-                    search(searcher, KINDS.get(i % KINDS.size()), searches.get(i % KINDS.size()).next());
+                    search(
+                            searcher,
+                            KINDS.get(i % KINDS.size()),
+                            searches.get(i % KINDS.size()).next());
                 }
             }
         }
@@ -105,8 +110,11 @@ public final class ListingShardBenchmark {
     }
 
     private void search(IndexSearcher searcher, SearchStream.Mix kind, Search search) throws IOException {
-        Query query = QueryCompiler.compile(schema, Json.MAPPER.readTree(search.body()).path("query"), 0).query();
-        Sort byPrice = new Sort(new SortedNumericSortField("price", SortField.Type.LONG, search.order() == Search.Order.DEAREST_FIRST));
+        Query query = QueryCompiler.compile(
+                        schema, Json.MAPPER.readTree(search.body()).path("query"), 0)
+                .query();
+        Sort byPrice = new Sort(
+                new SortedNumericSortField("price", SortField.Type.LONG, search.order() == Search.Order.DEAREST_FIRST));
         List<ScoreDoc> hits = new ArrayList<>();
         shard.time(SEARCHES_PER_KIND + " " + kind.name().toLowerCase(Locale.ROOT), () -> {
             TopDocs top = search.order() == Search.Order.RELEVANCE

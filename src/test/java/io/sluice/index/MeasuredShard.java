@@ -7,6 +7,9 @@ import io.sluice.shard.Snapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,15 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.index.IndexFileNames;
-
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadInfo;
-import java.lang.management.ThreadMXBean;
+import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
 
 /** A primary and a replica in one thread, with the CPU and bytes of each step of a refresh added up. */
 final class MeasuredShard implements Closeable {
@@ -86,7 +84,11 @@ final class MeasuredShard implements Closeable {
             download.finish();
         }
         if (file.length() > 4 << 20) add("files over 4 MB per 1000", 1000);
-        add(SegmentFiles.of(IndexFileNames.parseSegmentName(file.name())).contains(file.name()) ? "segment KB" : "bitmap KB", file.length() / 1e3);
+        add(
+                SegmentFiles.of(IndexFileNames.parseSegmentName(file.name())).contains(file.name())
+                        ? "segment KB"
+                        : "bitmap KB",
+                file.length() / 1e3);
     }
 
     void resetTotals() {
@@ -110,7 +112,10 @@ final class MeasuredShard implements Closeable {
         totals.forEach((what, total) -> System.out.printf("%s %.2f, ", what, total / refreshes));
         Snapshot base = Objects.requireNonNull(snapshot);
         long start = System.nanoTime();
-        replica.openWriter(2, base, analyzer, new Shards.Link()).capture().release().run();
+        replica.openWriter(2, base, analyzer, new Shards.Link())
+                .capture()
+                .release()
+                .run();
         long bytes = base.files().stream().mapToLong(IndexFile::length).sum();
         System.out.printf("shard MB %d, promotion ms %d%n", bytes / 1_000_000, (System.nanoTime() - start) / 1_000_000);
     }

@@ -16,7 +16,8 @@ abstract class ShardTestBase {
     @TempDir
     Path root;
 
-    final IndexResources resources = new IndexResources(new IndexResources.Limits(1 << 20, 1 << 30, Duration.ofMillis(10)));
+    final IndexResources resources =
+            new IndexResources(new IndexResources.Limits(1 << 20, 1 << 30, Duration.ofMillis(10)));
     final Bucket bucket = new Bucket();
     final Shards.Link link = new Shards.Link();
     final List<IOException> damage = new CopyOnWriteArrayList<>();

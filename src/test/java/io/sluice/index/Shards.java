@@ -1,8 +1,5 @@
 package io.sluice.index;
 
-import java.util.zip.CRC32C;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.shard.IndexFile;
@@ -27,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.document.Field;
