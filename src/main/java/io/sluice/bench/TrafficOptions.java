@@ -112,7 +112,7 @@ final class TrafficOptions {
             description = "Send only this part of the traffic, as one of N generators.")
     String part = "1/1";
 
-    @Option(names = "--threads", description = "Threads that search; 0 for one per 5,000 searches a second.")
+    @Option(names = "--threads", description = "Threads that search; 0 for one per 1,600 searches a second, up to 16.")
     int threads;
 
     void validate() {

@@ -85,7 +85,6 @@ final class UpdateLane {
 
     private void failed(Write write, int status, long dueNanos, Meter meter) {
         meter.count(status == 429 ? Count.UPDATES_REFUSED : Count.UPDATES_FAILED, dueNanos, 1);
-        boolean hadNoEffect = status == Reply.NOT_SENT || (status >= 400 && status < 500);
-        if (!hadNoEffect) ledger.outcomeUnknown(write);
+        if (!Reply.hadNoEffect(status)) ledger.outcomeUnknown(write);
     }
 }

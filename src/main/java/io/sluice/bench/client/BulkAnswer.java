@@ -1,4 +1,5 @@
 package io.sluice.bench.client;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,8 +9,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a bulk. Each item is wrapped in the name of its action. */
+@JsonIgnoreProperties(ignoreUnknown = true)
 public record BulkAnswer(@JsonProperty(required = true) List<Map<String, Item>> items) {
-    public record Item(
+    @JsonIgnoreProperties(ignoreUnknown = true)
+public record Item(
             int status,
             @JsonProperty("_seq_no") @Nullable Long sequenceNumber,
             @Nullable JsonNode error) {}

@@ -1,4 +1,5 @@
 package io.sluice.bench.client;
+import io.vertx.core.http.ConnectionPoolTooBusyException;
 
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Client {
     private static final int CONNECTIONS_PER_ENDPOINT = 256;
-    private static final int WAITING_PER_ENDPOINT = 8_192;
+    private static final int WAITING_PER_ENDPOINT = 1_024;
     private static final int ATTEMPTS = 3;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
@@ -34,12 +35,15 @@ public final class Client {
     private final Access access;
 
     public Client(Vertx vertx, List<Endpoint> endpoints, Access access) {
-        HttpClientOptions options = new HttpClientOptions().setConnectTimeout(2_000);
+        // The pool scans its connections for each request, so those left by a stall should not linger.
+        HttpClientOptions options = new HttpClientOptions().setConnectTimeout(2_000).setKeepAliveTimeout(10);
         Path authority = access.certificateAuthority();
         if (authority != null) options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
         PoolOptions pool =
                 new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_ENDPOINT).setMaxWaitQueueSize(WAITING_PER_ENDPOINT);
-        this.http = vertx.createHttpClient(options, pool);
+        this.http = vertx.httpClientBuilder().with(options).with(pool)
+ // A request on the connection gets the failure too, and without a handler it is also logged.
+ .withConnectHandler(connection -> connection.exceptionHandler(_ -> {})).build();
         this.endpoints = endpoints;
         this.access = access;
     }
@@ -83,9 +87,9 @@ public final class Client {
 
     private Future<Reply> attempt(Endpoint endpoint, Request request, int attemptsLeft) {
         return sendOnce(endpoint, request).compose(reply -> {
-            boolean dead = reply.status() == Reply.NOT_SENT || reply.status() == Reply.BROKEN;
+            boolean dead = reply.status() == Reply.UNREACHABLE || reply.status() == Reply.BROKEN;
             if (dead) endpoint.up = false;
-            boolean again = dead && attemptsLeft > 1 && (request.repeatable() || reply.status() == Reply.NOT_SENT);
+            boolean again = dead && attemptsLeft > 1 && (request.repeatable() || reply.status() == Reply.UNREACHABLE);
             return again ? attempt(any(), request, attemptsLeft - 1) : Future.succeededFuture(reply);
         });
     }
@@ -100,8 +104,10 @@ public final class Client {
     }
 
     private static Reply failed(Endpoint endpoint, Throwable failure, boolean sent) {
-        int afterSending = failure instanceof TimeoutException ? Reply.TIMED_OUT : Reply.BROKEN;
-        return Reply.failure(sent ? afterSending : Reply.NOT_SENT, endpoint + ": " + failure.getMessage());
+        boolean slow = failure instanceof TimeoutException || failure instanceof ConnectionPoolTooBusyException;
+        int beforeSending = slow ? Reply.NO_FREE_CONNECTION : Reply.UNREACHABLE;
+        int afterSending = slow ? Reply.TIMED_OUT : Reply.BROKEN;
+        return Reply.failure(sent ? afterSending : beforeSending, endpoint + ": " + failure.getMessage());
     }
 
     private Endpoint any() {

@@ -9,16 +9,13 @@ import java.nio.charset.StandardCharsets;
 
 /** The outcome of a request. When no answer came, the status says why and the body is the cause in words. */
 public record Reply(int status, byte[] body) {
-    /** No connection was made, so the request had no effect. */
-    public static final int NOT_SENT = -1;
+    static final int UNREACHABLE = -1;
+    static final int NO_FREE_CONNECTION = -2;
+    static final int TIMED_OUT = -3;
+    static final int BROKEN = -4;
 
-    public static final int TIMED_OUT = -2;
-    public static final int BROKEN = -3;
-
-    /** Servers add fields of their own. */
-    private static final ObjectMapper LENIENT = JsonMapper.builder()
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .build();
+    /** Without the strictness of the one for requests, which costs time. */
+private static final ObjectMapper MAPPER = new ObjectMapper();
 
     static Reply failure(int status, String cause) {
         return new Reply(status, cause.getBytes(StandardCharsets.UTF_8));
@@ -37,14 +34,19 @@ public record Reply(int status, byte[] body) {
         return status < 0 || status == 429 || status >= 500;
     }
 
+    /** Whether a request that failed with this status surely changed nothing. */
+    public static boolean hadNoEffect(int status) {
+        return status == UNREACHABLE || status == NO_FREE_CONNECTION || (status >= 400 && status < 500);
+    }
+
     public <T> T read(Class<T> type) throws IOException {
-        return LENIENT.readValue(body, type);
+        return MAPPER.readValue(body, type);
     }
 
     /** The body of a success. Anything else is thrown. */
     public JsonNode json() throws IOException {
         if (!ok()) throw new IOException(summary());
-        return LENIENT.readTree(body);
+        return MAPPER.readTree(body);
     }
 
     /** The start of the body, on one line that is safe to print. */

@@ -3,33 +3,27 @@ package io.sluice.bench.traffic;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** A made-up language with the word frequencies of a real one. The standard analyzer leaves its words as they are. */
+/**
+ * A made-up language with the word frequencies of a real one. The standard analyzer leaves its words as they are.
+ * Checking a hit may draw its whole description again, so everything here fits the processor's cache.
+ */
 final class Words {
-    /** Of a word in running text, with its space. */
-    static final double MEAN_BYTES;
-
     private static final int SIZE = 60_000;
-    private static final int TABLE_BITS = 20;
     private static final String CONSONANTS = "bdfghklmnprstvz";
     private static final String VOWELS = "aeiou";
-    private static final String[] TEXT =
-            IntStream.range(0, SIZE).mapToObj(Words::spell).toArray(String[]::new);
     /** Shoppers skip the commonest words, as they skip "the". */
     private static final int NEVER_SEARCHED = 20;
 
     private static final Zipf SEARCHED = new Zipf(5_000, NEVER_SEARCHED, 0.99);
-    /** A draw is one look-up, since checking a hit may draw its whole description again. */
-    private static final char[] BY_QUANTILE = new char[1 << TABLE_BITS];
+    private static final int TABLE_BITS = 11;
+    private static final int FRACTION_BITS = 16;
+    /** The word at each of some evenly spaced quantiles. Those in between are interpolated. */
+    private static final int[] BY_QUANTILE = IntStream.rangeClosed(0, 1 << TABLE_BITS)
+            .map(step -> new Zipf(SIZE, 2, 0.99).rankAt((double) step / (1 << TABLE_BITS)))
+            .toArray();
 
-    static {
-        Zipf frequencies = new Zipf(SIZE, 2, 0.99);
-        long bytes = 0;
-        for (int i = 0; i < BY_QUANTILE.length; i++) {
-            BY_QUANTILE[i] = (char) frequencies.rankAt((i + 0.5) / BY_QUANTILE.length);
-            bytes += TEXT[BY_QUANTILE[i]].length() + 1;
-        }
-        MEAN_BYTES = (double) bytes / BY_QUANTILE.length;
-    }
+    /** Of a word in running text, with its space. */
+    static final double MEAN_BYTES = new Text(0, 10_000).appendTo(new StringBuilder()).length() / 10_000.0;
 
     private Words() {}
 
@@ -43,12 +37,15 @@ final class Words {
         }
 
         StringBuilder appendTo(StringBuilder out) {
-            for (int i = 0; i < length; i++) out.append(i == 0 ? "" : " ").append(TEXT[wordAt(i)]);
+            for (int i = 0; i < length; i++) spell(wordAt(i), i == 0 ? out : out.append(' '));
             return out;
         }
 
         private int wordAt(int position) {
-            return BY_QUANTILE[(int) (Seeds.derive(seed, position) >>> (Long.SIZE - TABLE_BITS))];
+            long bits = Seeds.derive(seed, position);
+            int step = (int) (bits >>> (Long.SIZE - TABLE_BITS));
+            int fraction = (int) bits & ((1 << FRACTION_BITS) - 1);
+            return BY_QUANTILE[step] + (((BY_QUANTILE[step + 1] - BY_QUANTILE[step]) * fraction) >>> FRACTION_BITS);
         }
     }
 
@@ -57,18 +54,16 @@ final class Words {
     }
 
     static String text(int word) {
-        return TEXT[word];
+        return spell(word, new StringBuilder()).toString();
     }
 
     /** The word's number in syllables, of which it has two or more. */
-    private static String spell(int word) {
+    private static StringBuilder spell(int word, StringBuilder out) {
         int syllables = CONSONANTS.length() * VOWELS.length();
-        StringBuilder text = new StringBuilder();
         for (int rest = word + syllables; rest > 0; rest /= syllables) {
             int syllable = rest % syllables;
-            text.append(CONSONANTS.charAt(syllable / VOWELS.length()))
-                    .append(VOWELS.charAt(syllable % VOWELS.length()));
+            out.append(CONSONANTS.charAt(syllable / VOWELS.length())).append(VOWELS.charAt(syllable % VOWELS.length()));
         }
-        return text.toString();
+        return out;
     }
 }

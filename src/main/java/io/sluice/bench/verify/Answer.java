@@ -1,4 +1,5 @@
 package io.sluice.bench.verify;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,33 +9,39 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a search's answer that are checked. */
+@JsonIgnoreProperties(ignoreUnknown = true)
 public record Answer(
         @JsonProperty("timed_out") boolean timedOut,
         @JsonProperty(value = "_shards", required = true) Shards shards,
         @JsonProperty(required = true) Hits hits,
         @Nullable JsonNode aggregations) {
 
-    public record Shards(int total, int successful, int failed) {}
+    @JsonIgnoreProperties(ignoreUnknown = true)
+public record Shards(int total, int successful, int failed) {}
 
-    public record Hits(
+    @JsonIgnoreProperties(ignoreUnknown = true)
+public record Hits(
             @JsonProperty(required = true) Total total,
             @JsonProperty(required = true) List<Hit> hits) {}
 
-    public record Total(
+    @JsonIgnoreProperties(ignoreUnknown = true)
+public record Total(
             long value, @JsonProperty(required = true) String relation) {
         boolean exact() {
             return relation.equals("eq");
         }
     }
 
-    public record Hit(
+    @JsonIgnoreProperties(ignoreUnknown = true)
+public record Hit(
             @JsonProperty(value = "_id", required = true) String id,
             @JsonProperty("_score") double score,
 
             @JsonProperty(value = "_source", required = true)
             Source source) {}
 
-    public record Source(
+    @JsonIgnoreProperties(ignoreUnknown = true)
+public record Source(
             @Nullable String seller,
             @Nullable String title,
             @Nullable String brand,
