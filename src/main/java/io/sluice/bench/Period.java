@@ -31,6 +31,7 @@ final class Period {
     private static final int MAX_SEARCH_THREADS = 16;
     /** Well below what a thread can do, so that it keeps up while it competes with the servers for cores. */
     private static final double SEARCHES_PER_THREAD = 1_600;
+
     private static final Duration MARKER_TICK = Duration.ofMillis(2);
     private static final Duration MARKER_PATIENCE = Duration.ofSeconds(90);
     private static final Duration MERGE_PATIENCE = Duration.ofHours(1);
@@ -134,8 +135,9 @@ final class Period {
                         .mapToDouble(burst -> Burst.parse(burst).factor())
                         .max()
                         .orElse(1);
-        int threads =
-                options.threads > 0 ? options.threads : Math.clamp((long) Math.ceil(peak / SEARCHES_PER_THREAD), 1, MAX_SEARCH_THREADS);
+        int threads = options.threads > 0
+                ? options.threads
+                : Math.clamp((long) Math.ceil(peak / SEARCHES_PER_THREAD), 1, MAX_SEARCH_THREADS);
         for (Loop loop : bench.searchLoops(threads)) {
             SearchStream stream = new SearchStream(
                     bench.market, options.mix(), options.neverRepeat, options.seed, bench.nextStream());

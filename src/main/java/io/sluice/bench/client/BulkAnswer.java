@@ -1,6 +1,6 @@
 package io.sluice.bench.client;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record BulkAnswer(@JsonProperty(required = true) List<Map<String, Item>> items) {
     @JsonIgnoreProperties(ignoreUnknown = true)
-public record Item(
+    public record Item(
             int status,
             @JsonProperty("_seq_no") @Nullable Long sequenceNumber,
             @Nullable JsonNode error) {}

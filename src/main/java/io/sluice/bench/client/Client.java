@@ -1,9 +1,9 @@
 package io.sluice.bench.client;
-import io.vertx.core.http.ConnectionPoolTooBusyException;
 
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.ConnectionPoolTooBusyException;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
@@ -36,14 +36,18 @@ public final class Client {
 
     public Client(Vertx vertx, List<Endpoint> endpoints, Access access) {
         // The pool scans its connections for each request, so those left by a stall should not linger.
-        HttpClientOptions options = new HttpClientOptions().setConnectTimeout(2_000).setKeepAliveTimeout(10);
+        HttpClientOptions options =
+                new HttpClientOptions().setConnectTimeout(2_000).setKeepAliveTimeout(10);
         Path authority = access.certificateAuthority();
         if (authority != null) options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
         PoolOptions pool =
                 new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_ENDPOINT).setMaxWaitQueueSize(WAITING_PER_ENDPOINT);
-        this.http = vertx.httpClientBuilder().with(options).with(pool)
- // A request on the connection gets the failure too, and without a handler it is also logged.
- .withConnectHandler(connection -> connection.exceptionHandler(_ -> {})).build();
+        this.http = vertx.httpClientBuilder()
+                .with(options)
+                .with(pool)
+                // A request on the connection gets the failure too, and without a handler it is also logged.
+                .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+                .build();
         this.endpoints = endpoints;
         this.access = access;
     }

@@ -1,9 +1,7 @@
 package io.sluice.bench.client;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
@@ -15,7 +13,7 @@ public record Reply(int status, byte[] body) {
     static final int BROKEN = -4;
 
     /** Without the strictness of the one for requests, which costs time. */
-private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ObjectMapper MAPPER = new ObjectMapper();
 
     static Reply failure(int status, String cause) {
         return new Reply(status, cause.getBytes(StandardCharsets.UTF_8));

@@ -23,7 +23,8 @@ final class Words {
             .toArray();
 
     /** Of a word in running text, with its space. */
-    static final double MEAN_BYTES = new Text(0, 10_000).appendTo(new StringBuilder()).length() / 10_000.0;
+    static final double MEAN_BYTES =
+            new Text(0, 10_000).appendTo(new StringBuilder()).length() / 10_000.0;
 
     private Words() {}
 

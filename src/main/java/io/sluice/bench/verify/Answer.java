@@ -1,6 +1,6 @@
 package io.sluice.bench.verify;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.bench.client.Reply;
@@ -17,15 +17,15 @@ public record Answer(
         @Nullable JsonNode aggregations) {
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-public record Shards(int total, int successful, int failed) {}
+    public record Shards(int total, int successful, int failed) {}
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-public record Hits(
+    public record Hits(
             @JsonProperty(required = true) Total total,
             @JsonProperty(required = true) List<Hit> hits) {}
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-public record Total(
+    public record Total(
             long value, @JsonProperty(required = true) String relation) {
         boolean exact() {
             return relation.equals("eq");
@@ -33,7 +33,7 @@ public record Total(
     }
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-public record Hit(
+    public record Hit(
             @JsonProperty(value = "_id", required = true) String id,
             @JsonProperty("_score") double score,
 
@@ -41,7 +41,7 @@ public record Hit(
             Source source) {}
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-public record Source(
+    public record Source(
             @Nullable String seller,
             @Nullable String title,
             @Nullable String brand,
