@@ -19,6 +19,7 @@ import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
 import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.curator.utils.CloseableUtils;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -111,7 +112,7 @@ final class Session implements AutoCloseable {
 
     /** Goes to the back of the election's queue. */
     void requeue() throws Exception {
-        if (latch != null) latch.close();
+        CloseableUtils.closeQuietly(latch);
         LeaderLatch next = new LeaderLatch(client, ELECTION, self.name());
         next.addListener(new LeaderLatchListener() {
             @Override
@@ -159,8 +160,9 @@ final class Session implements AutoCloseable {
 
     @Override
     public void close() {
-        latch = null;
-        client.close();
+        CloseableUtils.closeQuietly(watcher);
+CloseableUtils.closeQuietly(latch);
+latch = null; client.close();
     }
 
     private void removeEntriesOf(long session) throws Exception {
