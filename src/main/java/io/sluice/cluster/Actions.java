@@ -14,6 +14,9 @@ final class Actions {
     /** From a new controller, to the node with the newest layout. */
     static final Action FETCH_LAYOUT = control("layout");
 
+    /** Between any nodes: for how long has no controller probed you? */
+    static final Action TIME_UNPROBED = control("unprobed");
+
     static final Action FETCH_STATUS = control("status");
     static final Action MOVE = control("move");
     static final Action DRAIN = control("drain");

@@ -24,7 +24,7 @@ final class Agent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
     private static final Duration NUDGE_TIMEOUT = Duration.ofSeconds(1);
     private static final long TICK_MILLIS = 50;
-    private static final long CONTROLLER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long CONTROLLER_WAIT_MILLIS = 3_000;
     /** For the other nodes to learn that this one has left, and for the searches that they have sent to finish. */
     private static final long FAREWELL_MILLIS = 300;
 
@@ -41,10 +41,10 @@ final class Agent implements AutoCloseable {
     private final AtomicBoolean leaving = new AtomicBoolean();
     private final CompletableFuture<Void> left = new CompletableFuture<>();
     private volatile Layout layout = Layout.NONE;
+    private volatile long probedAtNanos = System.nanoTime();
 
-    // Only the thread uses these.
+    // Only the thread uses this.
     private @Nullable Report lastReport;
-    private long probedAtNanos = System.nanoTime();
 
     Agent(Registration self, Transport transport, AddressBook addresses, Supplier<NodeStatus> status) {
         this.self = self;
@@ -78,6 +78,11 @@ final class Agent implements AutoCloseable {
     /** One nudge covers every change until the next report. If it is lost, a probe is due soon anyway. */
     void nudgeController() {
         if (!nudged.getAndSet(true)) transport.call(layout.controller(), Actions.NUDGE, Actions.EMPTY, NUDGE_TIMEOUT);
+    }
+
+    long unprobedMillis() {
+        long probedAt = probedAtNanos;
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - probedAt);
     }
 
     boolean isLeaving() {
@@ -147,7 +152,7 @@ final class Agent implements AutoCloseable {
         Layout.Member member = layout.nodes().get(self.name());
         if (member == null || !member.alive()) {
             left.completeOnTimeout(null, FAREWELL_MILLIS, TimeUnit.MILLISECONDS);
-        } else if (System.nanoTime() - probedAtNanos > CONTROLLER_WAIT_NANOS) {
+        } else if (unprobedMillis() > CONTROLLER_WAIT_MILLIS) {
             LOG.warn("no controller answers, so this node stops without handing over");
             left.complete(null);
         } else {

@@ -37,6 +37,7 @@ final class Office implements AutoCloseable {
     private final CatalogService catalog;
     private final Agent agent;
     private final Membership membership;
+    private final ControllerWatch watch;
     private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
             1,
             Thread.ofPlatform().name("cluster-controller").daemon().factory(),
@@ -61,6 +62,7 @@ final class Office implements AutoCloseable {
         this.catalog = catalog;
         this.agent = agent;
         this.membership = new Membership(settings.coordinators(), settings.security(), self, this::tickSoon);
+        this.watch = new ControllerWatch(transport, agent, membership::evictDeadLeaders);
     }
 
     void start() {
@@ -70,6 +72,7 @@ final class Office implements AutoCloseable {
             });
             return CompletableFuture.completedFuture(Actions.EMPTY);
         });
+        watch.start();
         catalog.onChange(_ -> tickSoon());
         thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         membership.start();
@@ -106,6 +109,7 @@ final class Office implements AutoCloseable {
             if (controller != null && controller.outcome() != null) retire(controller);
             if (membership.leads()) lead();
             if (controller != null) controller.tick();
+            else watch.tick();
         } catch (RuntimeException e) {
             LOG.error("the controller failed", e);
             if (controller != null) controller.stop();

@@ -177,8 +177,9 @@ public final class Planner {
         if (!waitsForDisks(nowMillis)) {
             if (nowMillis >= regroupAtMillis) regroup(nowMillis);
             sweep(nowMillis);
-            advance(nowMillis); }
-if (releaseLeavers(nowMillis)) advance(nowMillis);
+            advance(nowMillis);
+        }
+        if (releaseLeavers(nowMillis)) advance(nowMillis);
         return publish(nowMillis);
     }
 

@@ -4,9 +4,9 @@ import io.sluice.common.Failures;
 import io.sluice.security.Security;
 import io.sluice.transport.HostAndPort;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ public final class Membership implements AutoCloseable {
     private final CompletableFuture<Void> started = new CompletableFuture<>();
     private volatile @Nullable Session session;
     private volatile boolean yielding;
+    private final AtomicBoolean evicting = new AtomicBoolean();
     private volatile boolean closed;
 
     // Only the thread uses these.
@@ -84,6 +86,12 @@ public final class Membership implements AutoCloseable {
     /** Lets every other node go first in the election. */
     public void giveWay() {
         yielding = true;
+        wakeUps.release();
+    }
+
+    /** Removes the nodes at the front of the election that refuse connections. One that is alive after all registers again. */
+    public void evictDeadLeaders() {
+        evicting.set(true);
         wakeUps.release();
     }
 
@@ -137,6 +145,8 @@ public final class Membership implements AutoCloseable {
             } else if (yielding) {
                 current.requeue();
                 settle();
+            } else if (evicting.getAndSet(false)) {
+                current.evictLeadersWhile(Membership::refuses);
             } else if (System.nanoTime() - checkedAtNanos > CHECK_EVERY_NANOS) {
                 checkedAtNanos = System.nanoTime();
                 if (!current.entriesAreIntact()) return false;
@@ -185,9 +195,11 @@ public final class Membership implements AutoCloseable {
         HostAndPort address = HostAndPort.parse(holder.transportAddress());
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(address.host(), address.port()), 1000);
-            return false;
+            // A live node waits for the caller to speak. A proxy in front of a dead one accepts, and then hangs up.
+            socket.setSoTimeout(100);
+            return socket.getInputStream().read() < 0;
         } catch (IOException e) {
-            return e instanceof ConnectException;
+            return e instanceof SocketException;
         }
     }
 

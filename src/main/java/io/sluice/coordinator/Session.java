@@ -5,6 +5,7 @@ import io.sluice.common.Encoder;
 import io.sluice.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -94,7 +95,7 @@ final class Session implements AutoCloseable {
         if (entry != null) {
             Registration holder = Registration.readFrom(new Decoder(entry));
             if (!mayDisplace.test(holder)) return holder;
-            removeEntriesOf(stat.getEphemeralOwner());
+            removeEntriesOf(self.name(), stat.getEphemeralOwner());
         }
         Encoder out = new Encoder();
         self.writeTo(out);
@@ -129,6 +130,18 @@ final class Session implements AutoCloseable {
         next.start();
     }
 
+    /** Stops at this node's own place, or at the first node that does not pass the test. */
+    void evictLeadersWhile(Predicate<Registration> isDead) throws Exception {
+        while (true) {
+            String leader = Objects.requireNonNull(latch).getLeader().getId();
+            if (leader.isEmpty() || leader.equals(self.name())) return;
+            Stat stat = new Stat();
+            byte[] entry = read(NODES + "/" + leader, stat);
+            if (entry == null || !isDead.test(Registration.readFrom(new Decoder(entry)))) return;
+            removeEntriesOf(leader, stat.getEphemeralOwner());
+        }
+    }
+
     /** Only the leader watches the list of nodes, so that a change costs one notice and not one for each node. */
     void watchNodesWhileLeading() {
         if (leads() == (watcher != null)) return;
@@ -161,19 +174,29 @@ final class Session implements AutoCloseable {
     @Override
     public void close() {
         CloseableUtils.closeQuietly(watcher);
-CloseableUtils.closeQuietly(latch);
-latch = null; client.close();
+        CloseableUtils.closeQuietly(latch);
+        latch = null;
+        client.close();
     }
 
-    private void removeEntriesOf(long session) throws Exception {
-        List<String> paths = new ArrayList<>();
+    private void removeEntriesOf(String node, long session) throws Exception {
+        List<String> places = new ArrayList<>();
         if (client.checkExists().forPath(ELECTION) != null) {
-            client.getChildren().forPath(ELECTION).forEach(place -> paths.add(ELECTION + "/" + place));
+            places.addAll(client.getChildren().forPath(ELECTION));
         }
-        paths.add(ownPath());
-        for (String path : paths) {
-            if (isOwnedBy(session, path)) client.delete().quietly().forPath(path);
+        // In the election's order, which the sequence number at the end of each name gives: a dead leader is found at
+        // once.
+        places.sort(Comparator.comparing(place -> place.substring(place.lastIndexOf('-'))));
+        for (String place : places) {
+            if (removeIfOwned(session, ELECTION + "/" + place)) break;
         }
+        removeIfOwned(session, NODES + "/" + node);
+    }
+
+    private boolean removeIfOwned(long session, String path) throws Exception {
+        boolean owned = isOwnedBy(session, path);
+        if (owned) client.delete().quietly().forPath(path);
+        return owned;
     }
 
     private boolean isOwnedBy(long session, String path) throws Exception {

@@ -1,6 +1,10 @@
 package io.sluice.cluster;
 
+import static io.sluice.launch.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,13 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.launch.TestCluster.eventually;
-
-import io.sluice.launch.TestCluster;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Planned changes and failures on real processes, while clients write and search. No request may fail. */
 class OperationsIT {
@@ -50,7 +49,8 @@ class OperationsIT {
             eventually(() -> assertThat(replicas()).contains(to).doesNotContain(from));
 
             for (int count : new int[] {3, 1}) {
-                CLUSTER.call("PUT", "/" + INDEX + "/_settings", "{\"number_of_replicas\":" + count + "}").ok();
+                CLUSTER.call("PUT", "/" + INDEX + "/_settings", "{\"number_of_replicas\":" + count + "}")
+                        .ok();
                 eventually(() -> assertThat(replicas()).hasSize(count));
             }
             assertThat(writer()).isEqualTo(spare);
@@ -147,24 +147,28 @@ class OperationsIT {
     @Test
     void theBucketAloneRestoresEverything() throws Exception {
         new SteadyClients(CLUSTER, INDEX, "node-1").close();
-        CLUSTER.call("PUT", "/" + INDEX + "/_settings", "{\"refresh_interval\":\"1h\"}").ok();
+        CLUSTER.call("PUT", "/" + INDEX + "/_settings", "{\"refresh_interval\":\"1h\"}")
+                .ok();
         CLUSTER.call("POST", "/" + INDEX + "/_refresh", "").ok();
         int count = CLUSTER.get("/" + INDEX + "/_count").ok().path("count").asInt();
         CLUSTER.call("PUT", "/" + INDEX + "/_doc/only-in-the-log", "{}").ok();
 
-        List<String> members = Stream.concat(Stream.of(COORDINATORS), CLUSTER.nodeNames().stream()).toList();
+        List<String> members = Stream.concat(Stream.of(COORDINATORS), CLUSTER.nodeNames().stream())
+                .toList();
         members.forEach(CLUSTER::kill);
         members.forEach(CLUSTER::wipe);
         CLUSTER.start(members.toArray(String[]::new));
         CLUSTER.awaitGreen();
         CLUSTER.call("POST", "/" + INDEX + "/_refresh", "").ok();
-        assertThat(CLUSTER.get("/" + INDEX + "/_count").ok().path("count").asInt()).isEqualTo(count + 1);
+        assertThat(CLUSTER.get("/" + INDEX + "/_count").ok().path("count").asInt())
+                .isEqualTo(count + 1);
         assertThat(CLUSTER.get("/" + INDEX + "/_mapping").body()).contains("keyword");
     }
 
     private static void move(String from, String to) {
         CLUSTER.call("POST", "/_cluster/reroute", """
-                {"commands": [{"move": {"index": "%s", "shard": 0, "from_node": "%s", "to_node": "%s"}}]}""".formatted(INDEX, from, to)).ok();
+                {"commands": [{"move": {"index": "%s", "shard": 0, "from_node": "%s", "to_node": "%s"}}]}""".formatted(INDEX, from, to))
+                .ok();
     }
 
     private static String writer() {
@@ -177,7 +181,9 @@ class OperationsIT {
     }
 
     private static Set<String> writers() {
-        return IntStream.range(0, SHARDS).mapToObj(shard -> CLUSTER.primaryOf(INDEX, shard)).collect(Collectors.toSet());
+        return IntStream.range(0, SHARDS)
+                .mapToObj(shard -> CLUSTER.primaryOf(INDEX, shard))
+                .collect(Collectors.toSet());
     }
 
     private static List<String> replicas() {
@@ -185,9 +191,14 @@ class OperationsIT {
     }
 
     private static String controller() {
-        return CLUSTER.get("/_cat/nodes?format=json").ok().valueStream()
+        return CLUSTER.get("/_cat/nodes?format=json")
+                .ok()
+                .valueStream()
                 .filter(row -> row.path("cluster_manager").asText().equals("*"))
-                .findFirst().orElseThrow().path("name").asText();
+                .findFirst()
+                .orElseThrow()
+                .path("name")
+                .asText();
     }
 
     private static Set<String> nodesWithCopies() {
@@ -195,7 +206,8 @@ class OperationsIT {
     }
 
     private static String nodeWithoutShardZero() {
-        eventually(() -> assertThat(copies().filter(row -> row.path("shard").asInt() == 0)).hasSize(3));
+        eventually(() -> assertThat(copies().filter(row -> row.path("shard").asInt() == 0))
+                .hasSize(3));
         return otherThan(Stream.concat(Stream.of(writer()), replicas().stream()).toArray(String[]::new));
     }
 
@@ -204,7 +216,10 @@ class OperationsIT {
     }
 
     private static String otherThan(String... nodes) {
-        return CLUSTER.nodeNames().stream().filter(node -> !List.of(nodes).contains(node)).findFirst().orElseThrow();
+        return CLUSTER.nodeNames().stream()
+                .filter(node -> !List.of(nodes).contains(node))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static void copyFiles(Path from, Path to) throws IOException {

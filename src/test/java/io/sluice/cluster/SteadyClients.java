@@ -1,22 +1,21 @@
 package io.sluice.cluster;
 
+import static io.sluice.launch.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.TestCluster;
+import io.sluice.launch.TestCluster.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.launch.TestCluster.eventually;
-
-import io.sluice.launch.TestCluster;
-import io.sluice.launch.TestCluster.Response;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** Clients that write new items and search without a break, and remember every answer that was not a full success. */
 final class SteadyClients implements AutoCloseable {
@@ -54,7 +53,9 @@ final class SteadyClients implements AutoCloseable {
 
     void awaitProgress() {
         int target = acknowledged.get() + 10 * WRITERS;
-        eventually(() -> assertThat(acknowledged.get()).as("writes; failures: %s", failures).isGreaterThan(target));
+        eventually(() -> assertThat(acknowledged.get())
+                .as("writes; failures: %s", failures)
+                .isGreaterThan(target));
     }
 
     /** Prints the longest that a write has waited since the last call. */
@@ -71,7 +72,11 @@ final class SteadyClients implements AutoCloseable {
         assertThat(failures).isEmpty();
         cluster.callOn(node, "POST", "/" + index + "/_refresh", "").ok();
         String query = "{\"query\":{\"term\":{\"run\":\"" + run + "\"}}}";
-        assertThat(cluster.callOn(node, "POST", "/" + index + "/_count", query).ok().path("count").asInt()).isEqualTo(acknowledged.get());
+        assertThat(cluster.callOn(node, "POST", "/" + index + "/_count", query)
+                        .ok()
+                        .path("count")
+                        .asInt())
+                .isEqualTo(acknowledged.get());
     }
 
     private void repeat(Runnable request) {
@@ -92,14 +97,16 @@ final class SteadyClients implements AutoCloseable {
 
     private void write() {
         long start = System.nanoTime();
-        Response answer = cluster.callOn(node, "PUT", "/" + index + "/_create/" + UUID.randomUUID(), "{\"run\":\"" + run + "\"}");
+        Response answer =
+                cluster.callOn(node, "PUT", "/" + index + "/_create/" + UUID.randomUUID(), "{\"run\":\"" + run + "\"}");
         longestWriteMillis.accumulateAndGet(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start), Math::max);
         answer.ok();
         acknowledged.incrementAndGet();
     }
 
     private void search() {
-        JsonNode shards = cluster.callOn(node, "GET", "/" + index + "/_search", "").ok().path("_shards");
+        JsonNode shards =
+                cluster.callOn(node, "GET", "/" + index + "/_search", "").ok().path("_shards");
         assertThat(shards.path("successful")).isEqualTo(shards.path("total"));
     }
 }
