@@ -25,6 +25,31 @@ public record IndexMetadata(
         long mappingVersion,
         ObjectNode aliases) {
 
+    /** The setting by which OpenSearch shows that an index is closed. */
+    private static final String CLOSED = "verified_before_close";
+
+    /** Whether clients are kept out. Its copies are kept up all the same. */
+    public boolean closed() {
+        return settings.has(CLOSED);
+    }
+
+    public IndexMetadata withClosed(boolean closed) {
+        ObjectNode next = closed
+                ? settings.deepCopy().put(CLOSED, "true")
+                : settings.deepCopy().without(CLOSED);
+        return new IndexMetadata(
+                name,
+                uuid,
+                createdMillis,
+                shards,
+                replicas,
+                refreshMillis,
+                next,
+                mappings,
+                mappingVersion + 1,
+                aliases);
+    }
+
     public ShardId shard(int number) {
         return new ShardId(uuid, number);
     }

@@ -15,19 +15,40 @@ import java.util.TreeMap;
  * Names, aliases, wildcards and {@code -exclusions}, with the options that say what may be missing.
  *
  * @param parts none for every index
- * @param expandWildcards false if wildcards are to match nothing
+ * @param expandOpen whether wildcards match open indices
+ * @param expandClosed whether they match closed ones
  */
 public record IndexExpression(
-        List<String> parts, boolean ignoreUnavailable, boolean allowNoIndices, boolean expandWildcards) {
+        List<String> parts,
+        boolean ignoreUnavailable,
+        boolean allowNoIndices,
+        boolean expandOpen,
+        boolean expandClosed) {
     /** Declare these on a route that uses {@link #of(RestRequest)}. */
     public static final List<String> PARAMS = List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+
+    public static final IndexExpression EVERYTHING = lenient(List.of());
 
     public IndexExpression {
         parts = parts.isEmpty() || parts.equals(List.of("_all")) ? List.of("*") : List.copyOf(parts);
     }
 
     public static IndexExpression of(List<String> parts) {
-        return new IndexExpression(parts, false, true, true);
+        return new IndexExpression(parts, false, true, true, false);
+    }
+
+    /** One in which each part must match something. */
+    public static IndexExpression strict(List<String> parts) {
+        return new IndexExpression(parts, false, false, true, false);
+    }
+
+    /** One that takes whatever exists, open or closed. */
+    public static IndexExpression lenient(List<String> parts) {
+        return new IndexExpression(parts, true, true, true, true);
+    }
+
+    public IndexExpression andClosed() {
+        return new IndexExpression(parts, ignoreUnavailable, allowNoIndices, expandOpen, true);
     }
 
     /** From the {@code index} variable and {@link #PARAMS}. */
@@ -41,17 +62,28 @@ public record IndexExpression(
                 parts,
                 request.flag("ignore_unavailable", ignoreUnavailable),
                 request.flag("allow_no_indices", allowNoIndices),
-                request.has("expand_wildcards") ? expands(request.list("expand_wildcards")) : expandWildcards);
+                expands(request, "open", expandOpen),
+                expands(request, "closed", expandClosed));
     }
 
-    /** Every index is open and none is hidden, so only {@code open} and {@code all} select anything. */
-    private static boolean expands(List<String> states) {
+    /** No index is hidden, so {@code hidden} adds nothing. */
+    private static boolean expands(RestRequest request, String wanted, boolean fallback) {
+        List<String> states = request.list("expand_wildcards");
         for (String state : states) {
             if (!List.of("open", "closed", "hidden", "none", "all").contains(state)) {
                 throw SluiceException.illegalArgument("No valid expand wildcard value [" + state + "]");
             }
         }
-        return states.contains("open") || states.contains("all");
+        return states.isEmpty() ? fallback : states.contains(wanted) || states.contains("all");
+    }
+
+    /** As {@link #targets}, to read or write documents, which a closed index refuses. */
+    List<IndexTarget> openTargets(Catalog catalog) {
+        List<IndexTarget> targets = targets(catalog);
+        if (ignoreUnavailable)
+            return targets.stream().filter(target -> !target.index().closed()).toList();
+        targets.forEach(IndexTarget::requireOpen);
+        return targets;
     }
 
     /** The indices, in name order. Throws {@code index_not_found} for what is missing and may not be. */
@@ -73,7 +105,12 @@ public record IndexExpression(
             String name = excludes ? part.substring(1) : part;
             boolean wildcard = Wildcards.isPattern(name);
             wildcardSeen |= wildcard;
-            List<IndexTarget> matches = wildcard && !expandWildcards ? List.of() : matching(catalog, name);
+            List<IndexTarget> matches = matching(catalog, name);
+            if (wildcard) {
+                matches = matches.stream()
+                        .filter(match -> match.index().closed() ? expandClosed : expandOpen)
+                        .toList();
+            }
             if (!throughAliases
                     && matches.stream().anyMatch(match -> !match.aliases().isEmpty())) {
                 if (!wildcard && !ignoreUnavailable) {

@@ -31,17 +31,17 @@ public final class IndexResolver {
 
     /** For a search that has asked for an older view, and so accepts a catalog as old as that. */
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression, Duration maxStaleness) {
-        return lookUp(expression::targets, Math.max(CatalogService.MAX_AGE_MILLIS, maxStaleness.toMillis()));
+        return lookUp(expression::openTargets, Math.max(CatalogService.MAX_AGE_MILLIS, maxStaleness.toMillis()));
     }
 
     /** The one index that a name or alias stands for, to get a document from. */
     public CompletableFuture<IndexTarget> single(String name) {
-        return lookUp(catalog -> single(catalog, name));
+        return lookUp(catalog -> single(catalog, name).requireOpen());
     }
 
     /** The index that takes writes sent to a name or alias. {@link IndexCreator} also creates a missing one. */
     public CompletableFuture<IndexTarget> forWrite(String name) {
-        return lookUp(catalog -> unblocked(forWrite(catalog, name)));
+        return lookUp(catalog -> unblocked(forWrite(catalog, name).requireOpen()));
     }
 
     /** Asks the cached catalog, and the latest one if the answer is a 404. */

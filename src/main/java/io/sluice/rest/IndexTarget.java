@@ -59,6 +59,12 @@ public record IndexTarget(IndexMetadata index, List<JsonNode> aliases) {
         return query;
     }
 
+    IndexTarget requireOpen() {
+        if (index.closed())
+            throw new SluiceException(400, "index_closed_exception", "index [" + index.name() + "] is closed");
+        return this;
+    }
+
     /** The index as reached both ways, which shows whatever either shows. */
     IndexTarget union(IndexTarget other) {
         if (aliases.isEmpty()) return this;

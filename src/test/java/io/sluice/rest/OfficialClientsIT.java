@@ -248,11 +248,11 @@ class OfficialClientsIT {
             READ; HEAD; /i /i/_doc/1 /_alias/a
             READ; POST; /_mget /i/_search /i/_count /_msearch /_search/scroll /i/_search/point_in_time
             READ; DELETE; /_search/scroll /_search/point_in_time
-            WRITE; POST; /_bulk /i/_doc /i/_create/1 /i/_update/1 /i/_refresh /i/_flush
+            WRITE; POST; /_bulk /i/_doc /i/_create/1 /i/_update/1 /i/_delete_by_query /i/_refresh /i/_flush
             WRITE; PUT; /i/_doc/1
             WRITE; DELETE; /i/_doc/1
             ADMIN; PUT; /i /i/_mapping /i/_settings /i/_alias/a
-            ADMIN; POST; /_aliases /i/_forcemerge /_cluster/reroute /_nodes/n/_drain
+            ADMIN; POST; /_aliases /i/_close /i/_open /i/_forcemerge /_cluster/reroute /_nodes/n/_drain
             ADMIN; DELETE; /i /i/_alias/a /_nodes/n/_drain
             """)
     void everyEndpointRefusesALesserRole(Role needed, String method, String paths) throws Exception {

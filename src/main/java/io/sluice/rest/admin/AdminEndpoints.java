@@ -35,6 +35,7 @@ public final class AdminEndpoints {
                         new IndexEndpoints(resolver, editor, lifecycle, schemas).routes(),
                         new AliasEndpoints(resolver, editor).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
+                        new OpenCloseEndpoints(editor, health).routes(),
                         new HealthEndpoint(health).routes(),
                         new PlacementEndpoints(resolver, cluster, admin, health).routes(),
                         new NodeEndpoints(catalogs, cluster, reports).routes(),

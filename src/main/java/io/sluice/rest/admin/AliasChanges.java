@@ -81,7 +81,7 @@ record AliasChanges(List<Action> actions) {
     }
 
     private static IndexExpression indices(ObjectNode action) {
-        return new IndexExpression(names(action, "index", "indices"), false, false, true);
+        return IndexExpression.strict(names(action, "index", "indices")).andClosed();
     }
 
     private static List<String> names(ObjectNode action, String one, String many) {

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.common.Json;
 import io.sluice.common.Wildcards;
-import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -76,7 +75,7 @@ final class AliasEndpoints {
     private CompletableFuture<RestResponse> get(RestRequest request) {
         List<String> patterns = request.list("name");
         boolean asksExistence = request.method().equals("HEAD") && !patterns.isEmpty();
-        return resolver.lookUp(IndexExpression.of(request)::indices).thenApply(indices -> {
+        return resolver.lookUp(IndexEndpoints.openOrClosed(request)::indices).thenApply(indices -> {
             ObjectNode answer = Json.object();
             Set<String> found = new HashSet<>();
             for (IndexMetadata index : indices) {

@@ -28,7 +28,7 @@ final class CatEndpoints {
         return List.of(
                 cat("shards", "{index}")
                         .to(request -> withDocs(
-                                request,
+                                IndexEndpoints.openOrClosed(request),
                                 (health, docs) -> ShardTables.SHARDS.render(request, ShardTables.rows(health, docs)))),
                 cat("segment_replication", "{index}")
                         .params(IndexExpression.PARAMS)
@@ -58,12 +58,12 @@ final class CatEndpoints {
     }
 
     private CompletableFuture<ClusterHealth> health(RestRequest request) {
-        return watch.now(IndexExpression.of(request));
+        return watch.now(IndexEndpoints.openOrClosed(request));
     }
 
     private CompletableFuture<RestResponse> withDocs(
-            RestRequest request, BiFunction<ClusterHealth, NodeReports.DocCounts, RestResponse> answer) {
-        return health(request)
+            IndexExpression indices, BiFunction<ClusterHealth, NodeReports.DocCounts, RestResponse> answer) {
+        return watch.now(indices)
                 .thenCompose(health ->
                         reports.docs(health.nodes().keySet()).thenApplyAsync(docs -> answer.apply(health, docs)));
     }
@@ -88,7 +88,7 @@ final class CatEndpoints {
     private CompletableFuture<RestResponse> indices(RestRequest request) {
         Status only = request.has("health") ? Status.parse(request.required("health")) : null;
         return withDocs(
-                request,
+                IndexEndpoints.openOrClosed(request),
                 (health, docs) -> SummaryTables.INDICES.render(
                         request,
                         health.byIndex().stream()
@@ -104,7 +104,7 @@ final class CatEndpoints {
                         "_cat/count does not support an alias with a filter or routing. Use _count.");
             }
         }
-        return withDocs(request, (health, docs) -> {
+        return withDocs(IndexExpression.of(request), (health, docs) -> {
             Long count = docs.sum(health, NodeReports.Docs::live);
             if (count == null)
                 throw new SluiceException(
@@ -117,7 +117,7 @@ final class CatEndpoints {
 
     private CompletableFuture<RestResponse> aliases(RestRequest request) {
         List<String> patterns = request.has("name") ? request.list("name") : List.of("*");
-        List<SummaryTables.AliasRow> rows = IndexExpression.of(request).indices(catalogs.current()).stream()
+        List<SummaryTables.AliasRow> rows = IndexEndpoints.openOrClosed(request).indices(catalogs.current()).stream()
                 .flatMap(index -> AliasChanges.matching(index, patterns).stream()
                         .map(alias -> new SummaryTables.AliasRow(
                                 alias, index.name(), index.aliases().path(alias))))

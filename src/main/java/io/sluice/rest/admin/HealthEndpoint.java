@@ -51,7 +51,7 @@ final class HealthEndpoint {
         int level = LEVELS.indexOf(request.choice("level", LEVELS));
         // There is no queue of cluster events, so waiting for it to empty takes no time.
         request.choice("wait_for_events", PRIORITIES);
-        IndexExpression indices = new IndexExpression(request.list("index"), true, true, true).withOptions(request);
+        IndexExpression indices = IndexExpression.lenient(request.list("index")).withOptions(request);
         List<String> names = indices.parts().stream()
                 .filter(part -> !Wildcards.isPattern(part) && !part.startsWith("-"))
                 .toList();

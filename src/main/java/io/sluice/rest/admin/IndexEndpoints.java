@@ -79,7 +79,7 @@ final class IndexEndpoints {
         return Route.named(name, Role.READ).params(IndexExpression.PARAMS).params(CatalogEditor.READ_PARAMS);
     }
 
-    private static Route.Builder changing(String name) {
+    static Route.Builder changing(String name) {
         return Route.named(name, Role.ADMIN).params(IndexExpression.PARAMS).params(CatalogEditor.TIMEOUTS);
     }
 
@@ -99,7 +99,7 @@ final class IndexEndpoints {
     }
 
     private CompletableFuture<RestResponse> delete(RestRequest request) {
-        IndexExpression expression = explicit(request);
+        IndexExpression expression = explicit(request).andClosed().withOptions(request);
         return editor.edit(request, catalog -> {
             Catalog next = catalog;
             for (IndexMetadata index : expression.concreteIndices(catalog))
@@ -109,19 +109,23 @@ final class IndexEndpoints {
     }
 
     /** A path such as {@code /,} names no index, and must not be taken to mean them all. */
-    private static IndexExpression explicit(RestRequest request) {
+    static IndexExpression explicit(RestRequest request) {
         if (request.list("index").isEmpty()) throw AliasChanges.invalid("index is missing");
-        return IndexExpression.of(request);
+        return IndexExpression.of(request.list("index"));
+    }
+
+    static IndexExpression openOrClosed(RestRequest request) {
+        return IndexExpression.of(request.list("index")).andClosed().withOptions(request);
     }
 
     private CompletableFuture<RestResponse> exists(RestRequest request) {
         IndexExpression expression =
-                new IndexExpression(request.list("index"), false, false, true).withOptions(request);
-        return resolver.resolve(expression).thenApply(_ -> RestResponse.empty(200));
+                IndexExpression.strict(request.list("index")).andClosed().withOptions(request);
+        return resolver.lookUp(expression::indices).thenApply(_ -> RestResponse.empty(200));
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
-        return describeEach(request, index -> {
+        return describeEach(IndexExpression.of(request), index -> {
             ObjectNode json = Json.object();
             json.set("aliases", index.aliases());
             json.set("mappings", index.mappings());
@@ -130,16 +134,16 @@ final class IndexEndpoints {
     }
 
     private CompletableFuture<RestResponse> getMapping(RestRequest request) {
-        return describeEach(request, index -> Json.object().set("mappings", index.mappings()));
+        return describeEach(IndexExpression.of(request), index -> Json.object().set("mappings", index.mappings()));
     }
 
     private CompletableFuture<RestResponse> getSettings(RestRequest request) {
-        return describeEach(request, index -> settings(index, request));
+        return describeEach(openOrClosed(request), index -> settings(index, request));
     }
 
     private CompletableFuture<RestResponse> describeEach(
-            RestRequest request, Function<IndexMetadata, JsonNode> description) {
-        return resolver.lookUp(IndexExpression.of(request)::indices).thenApply(indices -> {
+            IndexExpression expression, Function<IndexMetadata, JsonNode> description) {
+        return resolver.lookUp(expression::indices).thenApply(indices -> {
             ObjectNode answer = Json.object();
             indices.forEach(index -> answer.set(index.name(), description.apply(index)));
             return RestResponse.ok(answer);
@@ -165,7 +169,7 @@ final class IndexEndpoints {
         request.requiredBody();
         ObjectNode addition = IndexLifecycle.untyped(request.json());
         IndexExpression expression =
-                new IndexExpression(explicit(request).parts(), false, false, true).withOptions(request);
+                IndexExpression.strict(explicit(request).parts()).andClosed().withOptions(request);
         boolean writeIndexOnly = request.flag("write_index_only", false);
         return editor.edit(request, catalog -> {
             List<IndexMetadata> indices = writeIndexOnly
@@ -187,7 +191,7 @@ final class IndexEndpoints {
         IndexSettings changes =
                 IndexSettings.parse(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
         if (changes.values().isEmpty()) throw AliasChanges.invalid("no settings to update");
-        IndexExpression expression = IndexExpression.of(request);
+        IndexExpression expression = openOrClosed(request);
         boolean preserveExisting = request.flag("preserve_existing", false);
         boolean setsBlock = changes.values().containsKey(Setting.READ_ONLY);
         return editor.edit(

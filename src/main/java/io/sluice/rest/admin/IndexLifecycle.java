@@ -70,7 +70,7 @@ final class IndexLifecycle implements IndexCreator {
             if (needed == 0) return CompletableFuture.completedFuture(new Outcome(stored.acknowledged(), true));
             // An index that is deleted meanwhile has nothing left to wait for.
             return health.await(
-                            new IndexExpression(List.of(name), true, true, true),
+                            IndexExpression.lenient(List.of(name)),
                             now -> now.indices().isEmpty()
                                     || (enough.test(now) && now.count(Copy.State.INITIALIZING) == 0),
                             timeout)
@@ -115,7 +115,7 @@ final class IndexLifecycle implements IndexCreator {
         return mappings;
     }
 
-    private static int neededCopies(String asked, IndexMetadata index) {
+    static int neededCopies(String asked, IndexMetadata index) {
         int copies = index.replicas() + 1;
         if (asked.equals("all")) return copies;
         if (asked.matches("\\d{1,9}") && Integer.parseInt(asked) <= copies) return Integer.parseInt(asked);

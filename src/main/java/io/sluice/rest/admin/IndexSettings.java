@@ -77,7 +77,11 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         SortedMap<String, JsonNode> before = of(index).values;
         SortedMap<String, JsonNode> after = new TreeMap<>(before);
         values.forEach((name, value) -> {
-            if (!Setting.named(name).dynamic()) {
+            if (name.startsWith("analysis.")) {
+                if (!index.closed())
+                    throw SluiceException.illegalArgument("Can't update non dynamic setting [" + PREFIX + name
+                            + "] while the index is open. Close it first.");
+            } else if (!Setting.named(name).dynamic()) {
                 throw SluiceException.illegalArgument(
                         "Can't update non dynamic setting [" + PREFIX + name + "]. Create a new index with it.");
             }

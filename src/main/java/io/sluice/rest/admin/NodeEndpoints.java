@@ -29,6 +29,21 @@ final class NodeEndpoints {
 
     private static final List<String> INFO_SECTIONS = List.of("http", "transport");
 
+    /** OpenSearch's other sections, which must be refused and not taken for the names of nodes. */
+    private static final List<String> OTHER_SECTIONS = List.of(
+            "settings",
+            "os",
+            "process",
+            "jvm",
+            "thread_pool",
+            "plugins",
+            "ingest",
+            "aggregations",
+            "indices",
+            "search_pipelines",
+            "usage",
+            "hot_threads");
+
     private final CatalogService catalogs;
     private final ClusterView cluster;
     private final NodeReports reports;
@@ -85,7 +100,9 @@ final class NodeEndpoints {
 
     private RestResponse info(RestRequest request) {
         // In /_nodes/http, the one variable names sections and not nodes.
-        boolean onlySections = !request.has("metric") && INFO_SECTIONS.containsAll(request.list("node"));
+        boolean onlySections = !request.has("metric")
+                && request.list("node").stream()
+                        .allMatch(name -> INFO_SECTIONS.contains(name) || OTHER_SECTIONS.contains(name));
         List<String> sections = sections(request.list(onlySections ? "node" : "metric"), INFO_SECTIONS);
         List<Layout.Member> members = select(onlySections ? List.of() : request.list("node"));
         ObjectNode nodes = Json.object();

@@ -96,7 +96,7 @@ final class PlacementEndpoints {
         // The order reaches this node with the next layout, and an answer from before that would look like a refusal.
         return admin.drain(node, draining)
                 .thenCompose(_ -> health.await(
-                        IndexExpression.of(List.of()),
+                        IndexExpression.EVERYTHING,
                         now -> isDraining(now.layout(), node) == draining,
                         Duration.ofSeconds(5)))
                 .thenCompose(_ -> progress(node));
@@ -116,7 +116,7 @@ final class PlacementEndpoints {
         long replicas = layout.shards().values().stream()
                 .filter(shard -> shard.replicas().contains(node))
                 .count();
-        return health.now(IndexExpression.of(List.of())).thenApply(now -> {
+        return health.now(IndexExpression.EVERYTHING).thenApply(now -> {
             NodeStatus status = now.nodes().get(node);
             boolean holdsNothing = primaries + replicas == 0
                     && (status == null || status.primaries().isEmpty());

@@ -5,6 +5,9 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The tables about whole indices and the whole cluster. */
 final class SummaryTables {
@@ -13,7 +16,21 @@ final class SummaryTables {
     private static final DateTimeFormatter DATE =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX").withZone(ZoneOffset.UTC);
 
-    record IndexRow(ClusterHealth health, NodeReports.DocCounts docs) {}
+    record IndexRow(ClusterHealth health, NodeReports.DocCounts docs) {
+        @Nullable
+        Long count(ToLongFunction<NodeReports.Docs> figure) {
+            return health.index().closed() ? null : docs.sum(health, figure);
+        }
+
+        Cells.@Nullable Amount size(Predicate<Copy> counted) {
+            return health.index().closed()
+                    ? null
+                    : Cells.bytes(health.copies()
+                            .filter(counted)
+                            .mapToLong(Copy::sizeBytes)
+                            .sum());
+        }
+    }
 
     record AliasRow(String alias, String index, JsonNode options) {}
 
@@ -22,7 +39,7 @@ final class SummaryTables {
                     "health h",
                     "green, yellow or red",
                     row -> row.health().status().toString())
-            .show("status s", "every index is open", _ -> "open")
+            .show("status s", "open or close", row -> row.health().index().closed() ? "close" : "open")
             .show("index i idx", "its name", row -> row.health().index().name())
             .show("uuid id", "its id in the bucket", row -> row.health().index().uuid())
             .show("pri p shards.primary", "shards", row -> row.health().index().shards())
@@ -30,14 +47,11 @@ final class SummaryTables {
                     "rep r shards.replica",
                     "replicas of each shard",
                     row -> row.health().index().replicas())
-            .show(
-                    "docs.count dc docsCount",
-                    "searchable documents",
-                    row -> row.docs().sum(row.health(), NodeReports.Docs::live))
+            .show("docs.count dc docsCount", "searchable documents", row -> row.count(NodeReports.Docs::live))
             .show(
                     "docs.deleted dd docsDeleted",
                     "deleted documents not yet merged away",
-                    row -> row.docs().sum(row.health(), NodeReports.Docs::deleted))
+                    row -> row.count(NodeReports.Docs::deleted))
             .offer(
                     "creation.date cd",
                     "when it was created, in epoch milliseconds",
@@ -46,19 +60,8 @@ final class SummaryTables {
                     "creation.date.string cds",
                     "when it was created",
                     row -> DATE.format(Instant.ofEpochMilli(row.health().index().createdMillis())))
-            .show(
-                    "store.size ss storeSize",
-                    "size of all its copies",
-                    row -> Cells.bytes(
-                            row.health().copies().mapToLong(Copy::sizeBytes).sum()))
-            .show(
-                    "pri.store.size",
-                    "size of its primaries",
-                    row -> Cells.bytes(row.health()
-                            .copies()
-                            .filter(Copy::primary)
-                            .mapToLong(Copy::sizeBytes)
-                            .sum()));
+            .show("store.size ss storeSize", "size of all its copies", row -> row.size(_ -> true))
+            .show("pri.store.size", "size of its primaries", row -> row.size(Copy::primary));
 
     static final Table<AliasRow> ALIASES = new Table<AliasRow>()
             .show("alias a", "alias name", AliasRow::alias)

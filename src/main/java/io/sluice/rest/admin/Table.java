@@ -123,11 +123,12 @@ record Table<R>(List<Column<R>> columns) {
             int width = texts.stream().mapToInt(String::length).max().orElse(0);
             boolean last = position == headings.size() - 1;
             for (int line = 0; line < lines.size(); line++) {
+                boolean right = numeric && !(withHeadings && line == 0 && position == 0);
                 String padding = " ".repeat(width - texts.get(line).length());
                 lines.get(line)
-                        .append(numeric ? padding : "")
+                        .append(right ? padding : "")
                         .append(texts.get(line))
-                        .append(last ? "" : numeric ? " " : padding + " ");
+                        .append(last ? "" : right ? " " : padding + " ");
             }
         }
         return RestResponse.text(lines.stream().map(line -> line + "\n").collect(Collectors.joining()));

@@ -164,6 +164,27 @@ class AdminIT {
     }
 
     @Test
+    void searchSynonymsChangeWhileTheIndexIsClosed() {
+        CLUSTER.createIndex("items", """
+    {"settings": {"analysis": {"filter": {"same": {"type": "synonym_graph", "synonyms": ["lamp, light"]}},
+                               "analyzer": {"wide": {"tokenizer": "standard", "filter": ["same"]}}}},
+     "mappings": {"properties": {"title": {"type": "text", "analyzer": "standard", "search_analyzer": "wide"}}}}""");
+        CLUSTER.call("PUT", "/items/_doc/1?refresh", "{\"title\": \"sofa\"}").ok();
+        assertThat(CLUSTER.get("/items/_count?q=title:couch").ok().path("count").asInt())
+                .isZero();
+        String synonyms = "{\"analysis.filter.same.synonyms\": [\"sofa, couch\"]}";
+        assertThat(CLUSTER.call("PUT", "/items/_settings", synonyms).body()).contains("Close it first");
+        CLUSTER.call("POST", "/items/_close", "").ok();
+        assertThat(CLUSTER.get("/items/_count").body()).contains("index_closed_exception");
+        assertThat(CLUSTER.call("PUT", "/items/_doc/2", "{}").body()).contains("index_closed_exception");
+        assertThat(CLUSTER.get("/_count").ok().path("count").asInt()).isZero();
+        CLUSTER.call("PUT", "/items/_settings", synonyms).ok();
+        CLUSTER.call("POST", "/items/_open", "").ok();
+        assertThat(CLUSTER.get("/items/_count?q=title:couch").ok().path("count").asInt())
+                .isOne();
+    }
+
+    @Test
     void settingsTakeEffect() {
         CLUSTER.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
         CLUSTER.call(

@@ -28,13 +28,6 @@ final class ApiCaller {
     private final List<String> urls;
     private int calls;
 
-    /** The arguments fit no form of the call, which a client would refuse by itself. */
-    static final class BadArguments extends IllegalArgumentException {
-        BadArguments(String message) {
-            super(message);
-        }
-    }
-
     ApiCaller(Path descriptions, List<String> urls) {
         this.descriptions = descriptions;
         this.urls = urls;
@@ -54,10 +47,10 @@ final class ApiCaller {
             if (form.path("parts").has(key)) path = path.replace("{" + key + "}", value);
             else if (api.path("params").has(key)
                     || description("_common").path("params").has(key)) query.add(key + "=" + value);
-            else throw new BadArguments(name + " has no parameter " + key);
+            else throw new IllegalArgumentException(name + " has no parameter " + key);
         }
         if (body == null && api.path("body").path("required").asBoolean())
-            throw new BadArguments(name + " needs a body");
+            throw new IllegalArgumentException(name + " needs a body");
         JsonNode methods = form.path("methods");
         HttpRequest.Builder request = HttpRequest.newBuilder(
                         URI.create(urls.get(calls % urls.size()) + path + "?" + String.join("&", query)))
@@ -97,7 +90,7 @@ final class ApiCaller {
                             }));
                     return form;
                 })
-                .orElseThrow(() -> new BadArguments("no path takes " + arguments));
+                .orElseThrow(() -> new IllegalArgumentException("no path takes " + arguments));
     }
 
     private static String encode(JsonNode value) {

@@ -64,18 +64,14 @@ final class CaseRun {
 
     private void call(ObjectNode step) throws Exception {
         String expectedError = step.path("catch").asText("");
+        // That is about a client's own checks, so the suite's runner sends nothing.
+        if (expectedError.equals("param")) return;
         JsonNode headers = step.path("headers");
         Map.Entry<String, JsonNode> call =
                 step.remove(CALL_OPTIONS).properties().iterator().next();
         ObjectNode arguments = call.getValue() instanceof ObjectNode given ? given : Json.object();
         JsonNode ignored = Objects.requireNonNullElse(arguments.remove("ignore"), MissingNode.getInstance());
-        HttpResponse<String> answer;
-        try {
-            answer = api.call(call.getKey(), arguments, headers);
-        } catch (ApiCaller.BadArguments e) {
-            if (expectedError.equals("param")) return;
-            throw e;
-        }
+        HttpResponse<String> answer = api.call(call.getKey(), arguments, headers);
         int status = answer.statusCode();
         boolean head = answer.request().method().equals("HEAD");
         boolean json = answer.headers().firstValue("Content-Type").orElse("").startsWith("application/json");
@@ -140,6 +136,10 @@ final class CaseRun {
                     && Pattern.compile(text.substring(1, text.length() - 1), Pattern.COMMENTS)
                             .matcher(actual.asText())
                             .find();
+        }
+        // As in the suite's own runner, a whole number and a decimal are compared as doubles.
+        if (actual.isNumber() && expected.isNumber() && actual.isIntegralNumber() != expected.isIntegralNumber()) {
+            return actual.asDouble() == expected.asDouble();
         }
         return expected.isNull() ? actual.isNull() || actual.isMissingNode() : same(actual, expected);
     }

@@ -56,7 +56,7 @@ class RestSuiteIT {
             Assumptions.abort(reason);
         });
         Optional<Skip> skip = skips.stream()
-                .filter(line -> test.toString().startsWith(line.prefix()))
+                .filter(line -> (test + "$").startsWith(line.prefix()))
                 .findFirst();
         // A skipped case runs too, so that the list cannot keep one that has come to pass.
         Optional<Throwable> failure = attempt(test, suite);
