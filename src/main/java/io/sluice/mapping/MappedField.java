@@ -37,6 +37,7 @@ public abstract non-sealed class MappedField implements Mapped {
     }
 
     final boolean indexed;
+    private final boolean stored;
     private final String name;
     private final String type;
     private final ObjectNode definition;
@@ -54,8 +55,8 @@ public abstract non-sealed class MappedField implements Mapped {
         copyTo = options.texts("copy_to");
         if (!copyTo.isEmpty()) copyTo.forEach(definition.putArray("copy_to")::add);
         nullValue = type.equals("text") || options.text("null_value") == null ? null : options.get("null_value");
-        // Values are always read back from the source, so this changes no answer.
-        options.flag("store", false);
+        // Values are always read back from the source, so this only decides what stored_fields shows.
+        stored = options.flag("store", false);
         JsonNode meta = options.get("meta");
         if (meta != null && !(meta.isObject() && meta.valueStream().allMatch(JsonNode::isTextual))) {
             throw options.invalid("meta", "must be an object of strings");
@@ -67,6 +68,10 @@ public abstract non-sealed class MappedField implements Mapped {
     public final String name() {
         return name;
     }
+
+    public final boolean stored() {
+ return stored;
+ }
 
     /** As in the mapping, such as {@code keyword}. */
     public final String type() {

@@ -16,16 +16,16 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A catalog in memory, with one index. */
-final class FakeCatalog implements CatalogService {
+public final class FakeCatalog implements CatalogService {
     private volatile Catalog current;
 
-    FakeCatalog(int shards, String mappings) {
+    public FakeCatalog(int shards, String mappings) {
         IndexMetadata index =
                 new IndexMetadata("items", "u1", 0, shards, 0, 1000, Json.object(), parse(mappings), 1, Json.object());
         current = new Catalog("cluster", 1, new TreeMap<>(), List.of()).with(index);
     }
 
-    IndexMetadata index() {
+    public IndexMetadata index() {
         return Objects.requireNonNull(current.byUuid("u1"));
     }
 

@@ -10,7 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A log in memory. It stores at once, unless a test holds it or seals it. */
-final class FakeLink implements PrimaryLink {
+public final class FakeLink implements PrimaryLink {
     final List<byte[]> records = new CopyOnWriteArrayList<>();
     final List<Long> awaited = new CopyOnWriteArrayList<>();
     volatile CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);

@@ -1,5 +1,7 @@
 package io.sluice.rest.search;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -103,7 +105,7 @@ final class FixedViewEndpoints {
     }
 
     private CompletableFuture<RestResponse> nextPage(RestRequest request) {
-        Options body = new Options("scroll", request.json());
+        JsonOptions body = Options.of("scroll", request.json());
         String id = body.text("scroll_id");
         String keepAlive = body.text("scroll");
         body.finish();
@@ -162,8 +164,8 @@ final class FixedViewEndpoints {
     }
 
     private static List<String> ids(RestRequest request, String name) {
-        Options body = new Options(name, request.json());
-        List<String> inBody = Options.oneOrMany(body.take(name)).stream()
+        JsonOptions body = Options.of(name, request.json());
+        List<String> inBody = body.list(name).stream()
                 .map(JsonNode::asText)
                 .toList();
         body.finish();

@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
 import io.sluice.search.aggregation.Aggregation.Binding;
@@ -35,13 +37,13 @@ public final class Aggregations {
     }
 
     /** Takes the {@code aggs} or {@code aggregations} of a search body. */
-    public static Aggregations parse(Options body) {
+    public static Aggregations parse(JsonOptions body) {
         return parse(body, true);
     }
 
-    private static Aggregations parse(Options parent, boolean topLevel) {
-        JsonNode brief = parent.take("aggs");
-        JsonNode full = parent.take("aggregations");
+    private static Aggregations parse(JsonOptions parent, boolean topLevel) {
+        JsonNode brief = parent.get("aggs");
+        JsonNode full = parent.get("aggregations");
         if (brief != null && full != null) throw SluiceException.parsing("give [aggs] or [aggregations], not both");
         JsonNode definitions = brief != null ? brief : full;
         if (definitions == null) return new Aggregations(List.of());
@@ -59,7 +61,7 @@ public final class Aggregations {
             throw SluiceException.parsing("Invalid aggregation name [" + name
                     + "]. Aggregation names can contain any character except '[', ']', and '>'");
         }
-        Options options = new Options(name, definition);
+        JsonOptions options = Options.of(name, definition);
         Aggregations children = parse(options, false);
         List<String> types = definition
                 .propertyStream()
@@ -73,12 +75,12 @@ public final class Aggregations {
             throw SluiceException.illegalArgument(
                     "Aggregation [" + name + "] is global, so it can only be defined as a top level aggregation");
         }
-        return new Named(name, create(type, options.required(type), children), options.take("meta"));
+        return new Named(name, create(type, options.require(type), children), options.get("meta"));
     }
 
     private static Aggregation create(String type, JsonNode body, Aggregations children) {
         if (type.equals("filter")) return SingleBucket.filter(body, children);
-        Options options = new Options(type, body);
+        JsonOptions options = Options.of(type, body);
         Aggregation aggregation = switch (type) {
             case "terms" -> new Terms(options, children);
             case "range", "date_range" -> new Ranges(type, options, children);

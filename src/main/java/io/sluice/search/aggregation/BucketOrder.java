@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
 import io.sluice.search.syntax.Options;
@@ -45,11 +47,11 @@ record BucketOrder(Comparator<Map.Entry<Object, Bucket>> comparator, Leader lead
     }
 
     private static BucketOrder criterion(JsonNode criterion, Aggregations children) {
-        Options options = new Options("order", criterion);
+        JsonOptions options = Options.of("order", criterion);
         if (criterion.size() != 1)
             throw SluiceException.parsing("each [order] needs exactly one key; use an array for several");
         String path = criterion.fieldNames().next();
-        boolean descending = "desc".equals(options.choice(path, "asc", "desc"));
+        boolean descending = "desc".equals(Options.choice(options, path, "asc", "desc"));
         return switch (path) {
             case "_key", "_term" -> new BucketOrder(descending ? KEYS.reversed() : KEYS, Leader.KEY);
             case "_count" ->

@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.search.syntax.Options;
@@ -20,11 +22,11 @@ final class Cardinality implements Aggregation {
     private final FieldSource source;
     private final int threshold;
 
-    Cardinality(Options options) {
+    Cardinality(JsonOptions options) {
         this.source = new FieldSource("cardinality", options, "keyword");
-        this.threshold = Math.min(MAX_THRESHOLD, options.atLeast(0, "precision_threshold", 3_000));
+        this.threshold = Math.min(MAX_THRESHOLD, options.integer("precision_threshold", 3_000, 0, Integer.MAX_VALUE));
         // This chooses among OpenSearch's algorithms, and changes no answer.
-        options.choice("execution_hint", "direct", "ordinals");
+        Options.choice(options, "execution_hint", "direct", "ordinals");
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.MappedField;
@@ -22,15 +24,15 @@ final class FieldSource {
     private final MappedField standIn;
 
     /** The default type is that of an unmapped field when the request gives no {@code value_type}. */
-    FieldSource(String aggregationType, Options options, String defaultType) {
-        if (options.take("script") != null)
+    FieldSource(String aggregationType, JsonOptions options, String defaultType) {
+        if (options.get("script") != null)
             throw SluiceException.parsing("[" + aggregationType + "] does not support [script]");
         String field = options.text("field");
         if (field == null)
             throw SluiceException.illegalArgument("Required one of fields [field, script], but none were specified. ");
         this.aggregationType = aggregationType;
         this.name = field;
-        this.missing = options.scalar("missing");
+        this.missing = Options.scalar(options, "missing");
         this.pattern = options.text("format");
         this.timeZone = options.text("time_zone");
         this.standIn = StandIns.of(Objects.requireNonNullElse(options.text("value_type"), defaultType));

@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
@@ -17,10 +19,10 @@ import org.apache.lucene.internal.hppc.LongObjectHashMap;
 /** Buckets of one width. A bucket's <em>step</em> is the number of widths from the offset to its key. */
 final class Histogram implements Aggregation {
     private record Bounds(double min, double max) {
-        static Bounds parse(Options parent, String name, Bounds absent) {
-            JsonNode definition = parent.take(name);
+        static Bounds parse(JsonOptions parent, String name, Bounds absent) {
+            JsonNode definition = parent.get(name);
             if (definition == null) return absent;
-            Options options = new Options(name, definition);
+            JsonOptions options = Options.of(name, definition);
             Bounds bounds = new Bounds(options.number("min", absent.min), options.number("max", absent.max));
             options.finish();
             if (bounds.max < bounds.min && Double.isFinite(bounds.max - bounds.min)) {
@@ -40,14 +42,14 @@ final class Histogram implements Aggregation {
     private final Bounds extended;
     private final Bounds hard;
 
-    Histogram(Options options, Aggregations children) {
+    Histogram(JsonOptions options, Aggregations children) {
         this.source = new FieldSource("histogram", options, "double");
         this.children = children;
         this.interval = options.number("interval", 0);
         this.offset = options.number("offset", 0);
-        this.minCount = options.atLeast(0, "min_doc_count", 0);
+        this.minCount = options.integer("min_doc_count", 0, 0, Integer.MAX_VALUE);
         this.keyed = options.flag("keyed", false);
-        this.order = BucketOrder.parse(options.take("order"), children, BucketOrder.BY_KEY);
+        this.order = BucketOrder.parse(options.get("order"), children, BucketOrder.BY_KEY);
         this.extended = Bounds.parse(
                 options, "extended_bounds", new Bounds(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY));
         this.hard =

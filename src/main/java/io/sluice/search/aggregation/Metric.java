@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.mapping.ValueFormat;
@@ -17,7 +19,7 @@ final class Metric implements Aggregation {
     private final String type;
     private final FieldSource source;
 
-    Metric(String type, Options options) {
+    Metric(String type, JsonOptions options) {
         this.type = type;
         this.source = new FieldSource(type, options, type.equals("value_count") ? "keyword" : "double");
     }

@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.ValueFormat;
@@ -19,8 +21,8 @@ final class Ranges implements Aggregation {
             @Nullable JsonNode from,
             @Nullable JsonNode to) {
         static Range parse(JsonNode definition) {
-            Options options = new Options("ranges", definition);
-            Range range = new Range(options.text("key"), options.scalar("from"), options.scalar("to"));
+            JsonOptions options = Options.of("ranges", definition);
+            Range range = new Range(options.text("key"), Options.scalar(options, "from"), Options.scalar(options, "to"));
             options.finish();
             return range;
         }
@@ -35,11 +37,11 @@ final class Ranges implements Aggregation {
     private final List<Range> ranges;
     private final boolean keyed;
 
-    Ranges(String type, Options options, Aggregations children) {
+    Ranges(String type, JsonOptions options, Aggregations children) {
         this.type = type;
         this.source = new FieldSource(type, options, type.equals("range") ? "double" : "date");
         this.children = children;
-        this.ranges = Options.oneOrMany(options.take("ranges")).stream()
+        this.ranges = options.list("ranges").stream()
                 .map(Range::parse)
                 .toList();
         this.keyed = options.flag("keyed", false);

@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
@@ -27,7 +29,7 @@ final class SingleBucket implements Aggregation {
         return new SingleBucket("filter", scope -> Selection.matching(query, scope), children);
     }
 
-    static SingleBucket missing(Options options, Aggregations children) {
+    static SingleBucket missing(JsonOptions options, Aggregations children) {
         FieldSource source = new FieldSource("missing", options, "keyword");
         return new SingleBucket("missing", scope -> lacking(source.column(scope)), children);
     }

@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
 import io.sluice.search.syntax.Options;
@@ -24,9 +26,9 @@ interface TermFilter {
 
     Predicate<Object> on(Column column);
 
-    static TermFilter parse(Options options) {
-        JsonNode include = options.take("include");
-        JsonNode exclude = options.take("exclude");
+    static TermFilter parse(JsonOptions options) {
+        JsonNode include = options.get("include");
+        JsonNode exclude = options.get("exclude");
         TermFilter included = include == null ? _ -> _ -> true : parse("include", include);
         if (exclude == null) return included;
         TermFilter excluded = parse("exclude", exclude);
@@ -36,12 +38,12 @@ interface TermFilter {
     private static TermFilter parse(String name, JsonNode filter) {
         if (filter.isArray())
             return column -> filter.valueStream().map(column::keyOf).collect(Collectors.toSet())::contains;
-        return filter.isObject() ? partition(new Options(name, filter)) : pattern(name, filter.asText());
+        return filter.isObject() ? partition(Options.of(name, filter)) : pattern(name, filter.asText());
     }
 
-    private static TermFilter partition(Options options) {
-        int partitions = options.atLeast(1, "num_partitions", 0);
-        int partition = options.atLeast(0, "partition", -1);
+    private static TermFilter partition(JsonOptions options) {
+        int partitions = options.integer("num_partitions", 0, 1, Integer.MAX_VALUE);
+        int partition = options.integer("partition", -1, 0, Integer.MAX_VALUE);
         options.finish();
         if (partition >= partitions)
             throw SluiceException.illegalArgument("[partition] must be less than [num_partitions]");

@@ -1,5 +1,7 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.common.JsonOptions;
+
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.common.SluiceException;
@@ -31,19 +33,19 @@ final class Terms implements Aggregation {
     private final BucketOrder order;
     private final TermFilter filter;
 
-    Terms(Options options, Aggregations children) {
+    Terms(JsonOptions options, Aggregations children) {
         this.source = new FieldSource("terms", options, "keyword");
         this.children = children;
-        this.size = options.atLeast(1, "size", 10);
-        this.nodeSize = Math.max(size, options.atLeast(1, "shard_size", (int) (size * 1.5 + 10)));
-        this.minCount = options.atLeast(0, "min_doc_count", 1);
-        this.nodeMinCount = Math.min(minCount, options.atLeast(0, "shard_min_doc_count", 0));
+        this.size = options.integer("size", 10, 1, Integer.MAX_VALUE);
+        this.nodeSize = Math.max(size, options.integer("shard_size", (int) (size * 1.5 + 10), 1, Integer.MAX_VALUE));
+        this.minCount = options.integer("min_doc_count", 1, 0, Integer.MAX_VALUE);
+        this.nodeMinCount = Math.min(minCount, options.integer("shard_min_doc_count", 0, 0, Integer.MAX_VALUE));
         this.showError = options.flag("show_term_doc_count_error", false);
-        this.order = BucketOrder.parse(options.take("order"), children, BucketOrder.BY_COUNT);
+        this.order = BucketOrder.parse(options.get("order"), children, BucketOrder.BY_COUNT);
         this.filter = TermFilter.parse(options);
         // These two choose among OpenSearch's algorithms, and change no answer.
-        options.choice("execution_hint", "map", "global_ordinals");
-        options.choice("collect_mode", "depth_first", "breadth_first");
+        Options.choice(options, "execution_hint", "map", "global_ordinals");
+        Options.choice(options, "collect_mode", "depth_first", "breadth_first");
     }
 
     @Override

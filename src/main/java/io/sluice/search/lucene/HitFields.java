@@ -59,6 +59,11 @@ final class HitFields {
                     fromDocValues.put(field.name(), new Wanted(field, pattern));
             }
         }
+        for (FieldPattern pattern : contents.storedFields()) {
+            for (MappedField field : schema.fieldsMatching(pattern.pattern())) {
+                if (field.stored()) fromSource.put(field.name(), new Wanted(field, pattern));
+            }
+        }
         for (FieldPattern pattern : contents.sourceFields()) {
             for (MappedField field : schema.fieldsMatching(pattern.pattern()))
                 fromSource.put(field.name(), new Wanted(field, pattern));

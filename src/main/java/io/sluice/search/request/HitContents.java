@@ -1,5 +1,7 @@
 package io.sluice.search.request;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
 import io.sluice.common.SourceFilter;
@@ -25,11 +27,11 @@ public record HitContents(
     /** A field name, which may have wildcards, and the format for its numbers or dates. */
     public record FieldPattern(String pattern, @Nullable String format) {}
 
-    static HitContents parse(Options body) {
-        JsonNode sourceOption = body.take("_source");
-        JsonNode storedOption = body.take("stored_fields");
+    static HitContents parse(JsonOptions body) {
+        JsonNode sourceOption = body.get("_source");
+        JsonNode storedOption = body.get("stored_fields");
         List<FieldPattern> storedFields = patterns("stored_fields", storedOption);
-        List<FieldPattern> sourceFields = patterns("fields", body.take("fields"));
+        List<FieldPattern> sourceFields = patterns("fields", body.get("fields"));
         boolean none = names(storedFields, "_none_");
         SourceFilter source = sourceOption != null
                 ? SourceFilter.fromJson(sourceOption)
@@ -52,7 +54,7 @@ public record HitContents(
                 body.flag("version", false),
                 body.flag("seq_no_primary_term", false),
                 storedFields,
-                patterns("docvalue_fields", body.take("docvalue_fields")),
+                patterns("docvalue_fields", body.get("docvalue_fields")),
                 sourceFields);
     }
 
@@ -70,10 +72,10 @@ public record HitContents(
 
     private static FieldPattern pattern(String option, JsonNode entry) {
         if (entry.isTextual()) return new FieldPattern(entry.asText(), null);
-        Options options = new Options(option, entry);
+        JsonOptions options = Options.of(option, entry);
         String format = options.text("format");
         FieldPattern pattern =
-                new FieldPattern(options.requiredText("field"), "use_field_mapping".equals(format) ? null : format);
+                new FieldPattern(options.requireText("field"), "use_field_mapping".equals(format) ? null : format);
         options.finish();
         return pattern;
     }

@@ -1,5 +1,7 @@
 package io.sluice.search.request;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
@@ -56,25 +58,25 @@ public record SearchRequest(
     }
 
     public static SearchRequest parse(JsonNode json) {
-        Options body = new Options("search", json.isMissingNode() ? Json.object() : json);
+        JsonOptions body = Options.of("search", json.isMissingNode() ? Json.object() : json);
         for (String key : List.of("explain", "profile")) {
             if (body.flag(key, false)) throw SluiceException.parsing("[search] does not support [" + key + "]");
         }
         SearchRequest request = new SearchRequest(
-                body.take("query"),
-                body.take("post_filter"),
+                body.get("query"),
+                body.get("post_filter"),
                 (float) body.number("min_score", Double.NaN),
-                body.integer("from", 0),
-                body.integer("size", 10),
-                SortKey.parseAll(body.take("sort")),
-                searchAfter(body.take("search_after")),
-                collapse(body.take("collapse")),
+                body.integer("from", 0, Integer.MIN_VALUE, Integer.MAX_VALUE),
+                body.integer("size", 10, Integer.MIN_VALUE, Integer.MAX_VALUE),
+                SortKey.parseAll(body.get("sort")),
+                searchAfter(body.get("search_after")),
+                collapse(body.get("collapse")),
                 countUpTo(body),
                 body.flag("track_scores", false),
                 HitContents.parse(body),
                 Aggregations.parse(body),
                 body.text("timeout"),
-                pointInTime(body.take("pit")));
+                pointInTime(body.get("pit")));
         body.finish();
         return request;
     }
@@ -89,18 +91,18 @@ public record SearchRequest(
 
     private static @Nullable String collapse(@Nullable JsonNode definition) {
         if (definition == null) return null;
-        Options options = new Options("collapse", definition);
-        String field = options.requiredText("field");
+        JsonOptions options = Options.of("collapse", definition);
+        String field = options.requireText("field");
         options.finish();
         return field;
     }
 
-    private static @Nullable Integer countUpTo(Options body) {
+    private static @Nullable Integer countUpTo(JsonOptions body) {
         String text = body.text("track_total_hits");
         if (text == null) return null;
         if (text.equals("true")) return COUNT_ALL;
         if (text.equals("false")) return COUNT_NONE;
-        int limit = body.integer("track_total_hits", 0);
+        int limit = body.integer("track_total_hits", 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
         if (limit >= COUNT_NONE) return limit;
         throw SluiceException.illegalArgument(
                 "[track_total_hits] parameter must be positive or equals to -1, got " + limit);
@@ -108,8 +110,8 @@ public record SearchRequest(
 
     private static @Nullable PointInTime pointInTime(@Nullable JsonNode definition) {
         if (definition == null) return null;
-        Options options = new Options("pit", definition);
-        PointInTime pointInTime = new PointInTime(options.requiredText("id"), options.text("keep_alive"));
+        JsonOptions options = Options.of("pit", definition);
+        PointInTime pointInTime = new PointInTime(options.requireText("id"), options.text("keep_alive"));
         options.finish();
         return pointInTime;
     }

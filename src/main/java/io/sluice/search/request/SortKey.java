@@ -1,5 +1,7 @@
 package io.sluice.search.request;
 
+import io.sluice.common.JsonOptions;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
@@ -48,13 +50,13 @@ public record SortKey(
     }
 
     private static SortKey parse(String field, JsonNode definition) {
-        Options options =
-                new Options("sort", definition.isTextual() ? Json.object().set("order", definition) : definition);
-        String order = options.choice("order", "asc", "desc");
+        JsonOptions options =
+                Options.of("sort", definition.isTextual() ? Json.object().set("order", definition) : definition);
+        String order = Options.choice(options, "order", "asc", "desc");
         boolean descending = order == null ? field.equals(SCORE) : order.equals("desc");
         String mode = Objects.requireNonNullElse(
-                options.choice("mode", "min", "max", "sum", "avg", "median"), descending ? "max" : "min");
-        JsonNode missing = options.scalar("missing");
+                Options.choice(options, "mode", "min", "max", "sum", "avg", "median"), descending ? "max" : "min");
+        JsonNode missing = Options.scalar(options, "missing");
         String place = missing == null ? "_last" : missing.asText();
         SortKey key = new SortKey(
                 field,

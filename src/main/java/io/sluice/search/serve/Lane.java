@@ -117,7 +117,7 @@ public final class Lane implements AutoCloseable {
             try {
                 beat();
                 result.complete(work.run(this));
-            } catch (IOException | RuntimeException | StackOverflowError | InternalError e) {
+            } catch (IOException | RuntimeException | Error e) {
                 result.completeExceptionally(e);
             } finally {
                 if (replaced) removeStandIn();

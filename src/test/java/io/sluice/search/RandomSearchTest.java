@@ -1,0 +1,232 @@
+package io.sluice.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Json;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.search.PlainSearch.Match;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Random searches between random updates and deletes. Whatever is cached, skipped or merged, the answer must be the plain one. */
+class RandomSearchTest {
+    private static final int SHARDS = 4;
+    private static final int ITEMS = 9_000;
+    private static final List<String> BRANDS = List.of("acme", "bolt", "crown", "dune", "\uFB01ne", "\uD83D\uDE00", "zed");
+
+    @TempDir
+    Path root;
+
+    private Random random;
+    private SearchRig rig;
+
+    /** A sort as a request writes it, and as plain Java does it. */
+    private record Order(String json, Comparator<Match> comparator) {}
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void answersEqualThoseOfAPlainSearch(long seed) throws IOException {
+        random = new Random(seed);
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < ITEMS; id++) rig.shards.get(id % SHARDS).put("" + id, item());
+            // Few enough that each comes back on later checkpoints, when the caches hold its past.
+            List<String> queries = Stream.generate(() -> query(2)).limit(12).toList();
+            for (int round = 0; round < 8; round++) {
+                rig.publish();
+                for (String query : queries) check(query);
+                for (int change = 0; change < 150; change++) {
+                    int id = random.nextInt(ITEMS);
+                    if (random.nextInt(3) == 0) rig.shards.get(id % SHARDS).delete("" + id);
+                    else rig.shards.get(id % SHARDS).put("" + id, item());
+                }
+            }
+        }
+    }
+
+    private void check(String query) throws IOException {
+        List<Integer> shards = pick(List.of(List.of(0, 1, 2, 3), List.of(0, 1, 2, 3), List.of(0, 2), List.of(1)));
+        String where = "preference=_shards:" + shards.stream().map(String::valueOf).collect(Collectors.joining(",")) + pick(List.of("", "", "|_primary"));
+        List<Match> matches = PlainSearch.matches(rig, shards, SearchRig.json(query));
+        RigNode node = pick(rig.nodes());
+        for (int i = 0; i < 4; i++) checkPage(node, where, query, matches);
+        checkFacets(node, where, query, matches);
+        checkCollapse(node, where, query, matches);
+        checkSearchAfter(node, where, query, matches);
+        if (random.nextInt(3) == 0) checkScroll(node, where, query, matches);
+        assertThat(node.request("count", where, "{'query':" + query + "}").path("count").asInt()).isEqualTo(matches.size());
+    }
+
+    private void checkPage(RigNode node, String where, String query, List<Match> all) {
+        Order order = order();
+        int from = pick(List.of(0, 0, 7, 90));
+        int size = pick(List.of(0, 1, 10, 40));
+        int limit = pick(List.of(0, 50, 1_000, 100_000));
+        boolean unsoldOnly = random.nextInt(4) == 0;
+        float minScore = all.isEmpty() || random.nextInt(4) > 0 ? 0 : pick(all).score();
+        List<Match> matches = all.stream().filter(match -> match.score() >= minScore && !(unsoldOnly && match.source().path("sold").asBoolean())).sorted(order.comparator()).toList();
+        String body = "{'query':%s,'sort':%s,'from':%d,'size':%d,'track_total_hits':%d,'track_scores':true%s%s}".formatted(query, order.json(), from, size, limit, unsoldOnly ? ",'post_filter':{'term':{'sold':false}}" : "", minScore > 0 ? ",'min_score':" + minScore : "");
+        List<Match> page = matches.stream().skip(from).limit(size).toList();
+        for (int repeat = 0; repeat < 2; repeat++) {
+            JsonNode hits = node.search(where, body).path("hits");
+            assertThat(hits.at("/total/value").asInt()).as(body).isEqualTo(Math.min(limit, matches.size()));
+            assertThat(hits.at("/total/relation").asText()).as(body).isEqualTo(matches.size() > limit ? "gte" : "eq");
+            assertThat(hits.path("hits").valueStream().map(hit -> List.of(hit.path("_id").asText(), hit.path("_score").floatValue(), hit.path("_source"))).toList()).as(body).isEqualTo(page.stream().map(match -> List.of(match.id(), match.score(), match.source())).toList());
+            if (size > 0) assertThat(hits.path("max_score").floatValue()).as(body).isEqualTo(matches.stream().map(Match::score).max(Float::compare).orElse(0f));
+        }
+    }
+
+    private void checkFacets(RigNode node, String where, String query, List<Match> matches) {
+        String body = """
+                {'query':%s,'size':0,'track_total_hits':true,'aggs':{
+                  'tags':{'terms':{'field':'tags','size':5,'shard_size':100,'missing':'none'},'aggs':{
+                    'cheap':{'filter':{'range':{'price':{'lt':20}}}},
+                    'brands':{'cardinality':{'field':'brand'}},
+                    'sizes':{'stats':{'field':'sizes'}},
+                    'bands':{'range':{'field':'sizes','ranges':[{'from':10},{'to':5},{'from':3,'to':12}]}},
+                    'steps':{'histogram':{'field':'sizes','interval':4,'min_doc_count':1}}}}}}""".formatted(query);
+        JsonNode answer = node.search(where, body);
+        Map<String, List<Match>> byTag = new TreeMap<>();
+        for (Match match : matches) {
+            List<String> tags = match.values("tags").stream().map(JsonNode::asText).distinct().toList();
+            for (String tag : tags.isEmpty() ? List.of("none") : tags) byTag.computeIfAbsent(tag, _ -> new ArrayList<>()).add(match);
+        }
+        List<String> top = byTag.keySet().stream().sorted(Comparator.comparing(tag -> -byTag.get(tag).size())).limit(5).toList();
+        JsonNode tags = answer.at("/aggregations/tags");
+        assertThat(answer.at("/hits/total/value").asInt()).isEqualTo(matches.size());
+        assertThat(tags.path("buckets").valueStream().map(bucket -> bucket.path("key").asText()).toList()).as(body).isEqualTo(top);
+        assertThat(tags.path("sum_other_doc_count").asInt()).isEqualTo(byTag.keySet().stream().filter(tag -> !top.contains(tag)).mapToInt(tag -> byTag.get(tag).size()).sum());
+        tags.path("buckets").forEach(bucket -> checkBucket(bucket, byTag.get(bucket.path("key").asText())));
+    }
+
+    private static void checkBucket(JsonNode bucket, List<Match> members) {
+        BiFunction<Integer, Integer, Long> withSize = (from, to) -> members.stream().filter(match -> sizes(match).anyMatch(size -> size >= from && size < to)).count();
+        var sizes = members.stream().flatMapToLong(RandomSearchTest::sizes).summaryStatistics();
+        assertThat(bucket.path("doc_count").asInt()).isEqualTo(members.size());
+        assertThat(bucket.at("/cheap/doc_count").asLong()).isEqualTo(members.stream().filter(match -> match.source().path("price").asDouble(20) < 20).count());
+        assertThat(bucket.at("/brands/value").asLong()).isEqualTo(members.stream().flatMap(match -> match.values("brand").stream()).distinct().count());
+        assertThat(bucket.at("/sizes/count").asLong()).isEqualTo(sizes.getCount());
+        assertThat(bucket.at("/sizes/sum").asLong()).isEqualTo(sizes.getSum());
+        assertThat(bucket.at("/sizes/min").asLong(Long.MAX_VALUE)).isEqualTo(sizes.getMin());
+        assertThat(bucket.at("/bands/buckets").valueStream().map(band -> band.path("doc_count").asLong())).containsExactly(withSize.apply(-99, 5), withSize.apply(3, 12), withSize.apply(10, 99));
+        assertThat(bucket.at("/steps/buckets").valueStream().map(step -> step.path("doc_count").asLong()).toList()).isEqualTo(IntStream.range(-1, 5).mapToObj(step -> withSize.apply(step * 4, step * 4 + 4)).filter(count -> count > 0).toList());
+    }
+
+    private void checkCollapse(RigNode node, String where, String query, List<Match> matches) {
+        Order order = order();
+        Set<JsonNode> seen = new HashSet<>();
+        String body = "{'query':%s,'sort':%s,'from':1,'size':5,'collapse':{'field':'brand'}}".formatted(query, order.json());
+        assertThat(SearchRig.ids(node.search(where, body))).as(body).isEqualTo(matches.stream().sorted(order.comparator()).filter(match -> seen.add(match.source().path("brand"))).skip(1).limit(5).map(Match::id).toList());
+    }
+
+    private void checkSearchAfter(RigNode node, String where, String query, List<Match> matches) {
+        Order order = pick(keys());
+        String body = "{'query':%s,'sort':[%s,'_id'],'track_total_hits':false,'size':%d".formatted(query, order.json(), 1 + matches.size() / 5);
+        List<String> seen = new ArrayList<>();
+        JsonNode page = node.search(where, body + "}");
+        while (!SearchRig.ids(page).isEmpty() && seen.size() <= matches.size()) {
+            seen.addAll(SearchRig.ids(page));
+            page = node.search(where, body + ",'search_after':" + page.at("/hits/hits/" + (SearchRig.ids(page).size() - 1) + "/sort") + "}");
+        }
+        assertThat(seen).as(body).isEqualTo(matches.stream().sorted(order.comparator().thenComparing(Match::id)).map(Match::id).toList());
+    }
+
+    private void checkScroll(RigNode node, String where, String query, List<Match> matches) {
+        Order order = order();
+        String body = "{'query':%s,'sort':%s,'size':%d}".formatted(query, order.json(), 1 + matches.size() / 6);
+        List<String> seen = new ArrayList<>();
+        JsonNode page = node.search(where + "&scroll=1m", body);
+        String id = page.path("_scroll_id").asText();
+        while (!SearchRig.ids(page).isEmpty() && seen.size() <= matches.size()) {
+            seen.addAll(SearchRig.ids(page));
+            page = pick(rig.nodes()).request("scroll", "scroll_id=" + id, "");
+            assertThat(page.at("/hits/total/value").asInt(-1)).as("%s", page).isEqualTo(matches.size());
+        }
+        assertThat(seen).as(body).isEqualTo(matches.stream().sorted(order.comparator()).map(Match::id).toList());
+        assertThat(node.request("clear_scroll", "scroll_id=" + id, "").path("num_freed").asInt()).isOne();
+    }
+
+    /** Ties are left to the order of shard and document, in which the plain matches come. */
+    private Order order() {
+        Order first = pick(keys());
+        Order second = pick(keys());
+        return pick(List.of(
+                new Order("[]", Comparator.comparing(Match::score).reversed()),
+                new Order("'_doc'", Comparator.comparingInt(Match::doc)),
+                first,
+                first,
+                new Order("[" + first.json() + "," + second.json() + "]", first.comparator().thenComparing(second.comparator()))));
+    }
+
+    private static List<Order> keys() {
+        Comparator<String> utf8 = Comparator.comparing(text -> text.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+        Function<Match, String> brand = match -> match.source().path("brand").textValue();
+        return List.of(
+                new Order("{'_score':'desc'}", Comparator.comparing(Match::score).reversed()),
+                new Order("{'_score':'asc'}", Comparator.comparing(Match::score)),
+                new Order("{'price':'asc'}", Comparator.comparingDouble(match -> match.source().path("price").asDouble(1e9))),
+                new Order("{'price':{'order':'desc','missing':'_first'}}", Comparator.comparingDouble(match -> -match.source().path("price").asDouble(1e9))),
+                new Order("{'weight':{'missing':0.3}}", Comparator.comparingDouble(match -> (float) match.source().path("weight").asDouble(0.3))),
+                new Order("{'sizes':'desc'}", Comparator.comparingLong(match -> -sizes(match).max().orElse(-99))),
+                new Order("{'sizes':{'mode':'sum'}}", Comparator.comparingLong(match -> match.values("sizes").isEmpty() ? 999 : sizes(match).sum())),
+                new Order("{'brand':'desc'}", Comparator.comparing(brand, Comparator.nullsLast(utf8.reversed()))),
+                new Order("{'brand':{'missing':'_first'}}", Comparator.comparing(brand, Comparator.nullsFirst(utf8))),
+                new Order("{'brand':{'missing':'cat'}}", Comparator.comparing(match -> match.source().path("brand").asText("cat"), utf8)),
+                new Order("{'sold':'desc'}", Comparator.comparing(match -> !match.source().path("sold").asBoolean())),
+                new Order("{'absent':{'unmapped_type':'long'}}", (_, _) -> 0));
+    }
+
+    private static LongStream sizes(Match match) {
+        return match.values("sizes").stream().mapToLong(JsonNode::asLong);
+    }
+
+    private String item() {
+        ObjectNode item = Json.object().put("title", words(1 + random.nextInt(8))).put("sold", random.nextBoolean());
+        if (random.nextInt(10) > 0) item.put("brand", pick(BRANDS));
+        if (random.nextInt(10) > 0) item.put("price", random.nextInt(400) / 4.0);
+        if (random.nextInt(10) > 0) item.put("weight", random.nextInt(10) / 10.0);
+        random.ints(random.nextInt(4), 0, 30).forEach(tag -> item.withArray("tags").add("t" + tag));
+        random.ints(random.nextInt(4), -4, 20).forEach(size -> item.withArray("sizes").add(size));
+        return item.toString();
+    }
+
+    private String words(int count) {
+        return IntStream.range(0, count).mapToObj(_ -> "w" + random.nextInt(1 + random.nextInt(60))).collect(Collectors.joining(" "));
+    }
+
+    private String query(int depth) {
+        return switch (random.nextInt(depth == 0 ? 4 : 9)) {
+            case 0, 1 -> "{'match':{'title':'" + words(1 + random.nextInt(3)) + "'}}";
+            case 2 -> "{'range':{'price':{'gte':%d,'lt':%d}}}".formatted(random.nextInt(40), 40 + random.nextInt(60));
+            case 3 -> "{'terms':{'tags':['t%d','t%d','t3']}}".formatted(random.nextInt(30), random.nextInt(30));
+            case 4 -> "{'match_all':{}}";
+            case 5 -> "{'bool':{'should':[%s,%s]}}".formatted(query(depth - 1), query(depth - 1));
+            case 6 -> "{'bool':{'must':%s,'must_not':%s}}".formatted(query(depth - 1), query(0));
+            default -> "{'bool':{'must':%s,'filter':%s}}".formatted(query(depth - 1), query(depth - 1));
+        };
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
