@@ -70,8 +70,8 @@ public abstract non-sealed class MappedField implements Mapped {
     }
 
     public final boolean stored() {
- return stored;
- }
+        return stored;
+    }
 
     /** As in the mapping, such as {@code keyword}. */
     public final String type() {

@@ -2,6 +2,18 @@ package io.sluice.runtime;
 
 /** This machine's two clocks. Their readings are never compared with another machine's. */
 public interface Clock {
+    Clock SYSTEM = new Clock() {
+        @Override
+        public long millis() {
+            return System.nanoTime() / 1_000_000;
+        }
+
+        @Override
+        public long wallMillis() {
+            return System.currentTimeMillis();
+        }
+    };
+
     /** Never goes backward, but may stand still while the machine is suspended. */
     long millis();
 

@@ -1,5 +1,8 @@
 package io.sluice.search;
 
+import static io.sluice.search.SearchRig.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,10 +12,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.search.SearchRig.json;
-
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The JSON of answers and errors, merged from two nodes. */
@@ -48,13 +47,16 @@ class AnswerShapeTest {
             {'filters':{'other_bucket':true,'filters':{'red':{'match':{'title':'red'}}}}} | {'filters#a':{'buckets':{'red':{'doc_count':2},'_other_':{'doc_count':2}}}}
             {'missing':{'field':'listed'},'meta':{'x':1}} | {'missing#a':{'meta':{'x':1},'doc_count':2}}
             {'min':{'field':'listed','format':'yyyy-MM'}} | {'min#a':{'value':1.7672256E12,'value_as_string':'2026-01'}}
+            {'terms':{'field':'_index'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'items','doc_count':4}]}}
             {'avg':{'field':'absent'}} | {'avg#a':{'value':null}}
             {'sum':{'field':'price','missing':1}} | {'sum#a':{'value':58.5}}
             {'value_count':{'field':'sizes'}} | {'value_count#a':{'value':4}}
             {'cardinality':{'field':'sizes','precision_threshold':1}} | {'cardinality#a':{'value':4}}
             """)
     void aggregations(String definition, String expected) {
-        assertThat(client.search("typed_keys=true", "{'aggs':{'a':" + definition + "}}").path("aggregations")).isEqualTo(json(expected));
+        assertThat(client.search("typed_keys=true", "{'aggs':{'a':" + definition + "}}")
+                        .path("aggregations"))
+                .isEqualTo(json(expected));
     }
 
     @Test
@@ -66,16 +68,27 @@ class AnswerShapeTest {
 
     @Test
     void aHitShowsWhatWasAskedFor() {
-        JsonNode answer = client.search("_source_includes=title&version=true&seq_no_primary_term=true&sort=weight:desc", "{'size':1,'sort':[{'sizes':{'mode':'median'}},'listed'],'stored_fields':['brand','price'],'docvalue_fields':['sold',{'field':'listed','format':'yyyy'}],'fields':['siz*']}");
+        JsonNode answer = client.search(
+                "_source_includes=title&version=true&seq_no_primary_term=true&sort=weight:desc",
+                "{'size':1,'sort':[{'sizes':{'mode':'median'}},'listed'],'stored_fields':['brand','price'],'docvalue_fields':['sold',{'field':'listed','format':'yyyy'}],'fields':['siz*']}");
         assertThat(answer.at("/hits/hits/0")).isEqualTo(json("""
                 {'_index':'items','_id':'0','_version':1,'_seq_no':0,'_primary_term':1,'_score':null,'_source':{'title':'red shoe'},
                  'fields':{'sold':[true],'listed':['2026'],'brand':['acme'],'sizes':[1,2,9]},'sort':[2,1767225600000,0.1]}"""));
     }
 
     @Test
+    void anExplanationComesToTheScore() {
+        JsonNode hit = client.search("q=title:shoe&explain=true", "").at("/hits/hits/0");
+        assertThat(hit.at("/_explanation/value")).isEqualTo(hit.path("_score"));
+        assertThat(hit.at("/_explanation/description").asText()).contains("title:shoe");
+    }
+
+    @Test
     void aSearchThatReadsTheClockIsNotCached() {
         RigNode primary = rig.node("p");
-        for (String body : List.of("{'query':{'range':{'listed':{'lt':'now'}}}}", "{'aggs':{'a':{'date_range':{'field':'listed','ranges':[{'to':'now'}]}}}}")) {
+        for (String body : List.of(
+                "{'query':{'range':{'listed':{'lt':'now'}}}}",
+                "{'aggs':{'a':{'date_range':{'field':'listed','ranges':[{'to':'now'}]}}}}")) {
             for (int i = 0; i < 2; i++) primary.search("preference=_primary", body);
         }
         assertThat(primary.results("cached")).isZero();
@@ -83,8 +96,15 @@ class AnswerShapeTest {
 
     @Test
     void eachSearchOfAnMsearchStandsAlone() {
-        JsonNode answer = client.request("msearch", "rest_total_hits_as_int=true", "\r\n{'index':'items'}\r\n{'query':{'match':{'title':'hat'}}}\r\n\r\n{'index':['gone']}\n{}\n\n{'size':0}\n\n");
-        assertThat(answer.path("responses").valueStream().map(item -> item.path("status").asInt() + ":" + item.at("/hits/total").asText())).containsExactly("200:2", "404:", "200:4");
+        JsonNode answer = client.request(
+                "msearch",
+                "rest_total_hits_as_int=true",
+                "\r\n{'index':'items'}\r\n{'query':{'match':{'title':'hat'}}}\r\n\r\n{'index':['gone']}\n{}\n\n{'size':0}\n\n");
+        assertThat(answer.path("responses")
+                        .valueStream()
+                        .map(item -> item.path("status").asInt() + ":"
+                                + item.at("/hits/total").asText()))
+                .containsExactly("200:2", "404:", "200:4");
     }
 
     @ParameterizedTest

@@ -1,10 +1,15 @@
 package io.sluice.search;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Token;
+import io.sluice.launch.TestCluster;
+import io.sluice.rest.RestResponse;
 import io.sluice.transport.UnreachableException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,11 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import io.sluice.launch.TestCluster;
-import io.sluice.rest.RestResponse;
 
 /** Which copies answer, and what happens when they are stale, slow, busy or gone. */
 class FanOutTest {
@@ -49,7 +49,9 @@ class FanOutTest {
     }
 
     private List<String> nodesAnswering(RigNode gatherer, String preference) {
-        return gatherer.search("checkpoints=true&preference=" + preference, "").path("checkpoints").findValuesAsText("node");
+        return gatherer.search("checkpoints=true&preference=" + preference, "")
+                .path("checkpoints")
+                .findValuesAsText("node");
     }
 
     private void age(long millis, String... nodes) {
@@ -57,7 +59,9 @@ class FanOutTest {
     }
 
     private void gate(String action, Supplier<CompletableFuture<?>> effect, String... nodes) {
-        for (String node : nodes) rig.node(node).gate = called -> called.name().startsWith(action) ? effect.get() : CompletableFuture.completedFuture(null);
+        for (String node : nodes)
+            rig.node(node).gate =
+                    called -> called.name().startsWith(action) ? effect.get() : CompletableFuture.completedFuture(null);
     }
 
     private static void assertFails(JsonNode answer, int status, String... words) {
@@ -68,15 +72,22 @@ class FanOutTest {
     @Test
     void shardsWithTheSameReplicasShareOneCall() {
         List<String> nodes = nodesAnswering(client, "shopper-7");
-        assertThat(nodes).containsExactly(nodes.get(0), nodes.get(1), nodes.get(0), nodes.get(1)).doesNotContain("p");
-        assertThat(rig.nodes().stream().flatMap(node -> node.received.stream()).filter(name -> !name.endsWith("ping"))).containsExactly(QUERY, QUERY);
+        assertThat(nodes)
+                .containsExactly(nodes.get(0), nodes.get(1), nodes.get(0), nodes.get(1))
+                .doesNotContain("p");
+        assertThat(rig.nodes().stream().flatMap(node -> node.received.stream()).filter(name -> !name.endsWith("ping")))
+                .containsExactly(QUERY, QUERY);
     }
 
     @Test
     void aCustomPreferenceGetsTheSameCopyThroughEveryNode() {
         List<String> first = nodesAnswering(client, "shopper-7");
-        for (RigNode node : rig.nodes()) assertThat(nodesAnswering(node, "shopper-7")).isEqualTo(first);
-        assertThat(IntStream.range(0, 40).mapToObj(i -> nodesAnswering(client, "shopper-" + i).getFirst()).distinct()).containsExactlyInAnyOrder("a1", "a2");
+        for (RigNode node : rig.nodes())
+            assertThat(nodesAnswering(node, "shopper-7")).isEqualTo(first);
+        assertThat(IntStream.range(0, 40)
+                        .mapToObj(i -> nodesAnswering(client, "shopper-" + i).getFirst())
+                        .distinct())
+                .containsExactlyInAnyOrder("a1", "a2");
     }
 
     @Test
@@ -86,7 +97,11 @@ class FanOutTest {
         assertThat(nodesAnswering(client, "_primary_first")).containsOnly("p");
         assertThat(nodesAnswering(client, "_shards:2|_prefer_nodes:a2")).containsExactly("a2");
         assertThat(nodesAnswering(client, "_only_nodes:*1")).containsExactly("a1", "b1", "a1", "b1");
-        assertFails(client.request("search", "preference=_shards:1|_only_nodes:a1", ""), 503, "items[1]", "none is assigned");
+        assertFails(
+                client.request("search", "preference=_shards:1|_only_nodes:a1", ""),
+                503,
+                "items[1]",
+                "none is assigned");
         assertFails(client.request("search", "preference=_nearest", ""), 400, "_nearest");
     }
 
@@ -106,8 +121,12 @@ class FanOutTest {
         client.search(exact, "");
         assertThat(rig.node("a1").results("cached")).isOne();
         age(12_400, "a1");
-        assertFails(client.request("search", exact, ""), 503, "no_shard_available_action_exception", "items[0]", "12.4 s");
-        assertThat(client.search(exact + "&max_staleness=5m", "").path("staleness_millis").asLong()).isBetween(12_400L, 300_000L);
+        assertFails(
+                client.request("search", exact, ""), 503, "no_shard_available_action_exception", "items[0]", "12.4 s");
+        assertThat(client.search(exact + "&max_staleness=5m", "")
+                        .path("staleness_millis")
+                        .asLong())
+                .isBetween(12_400L, 300_000L);
     }
 
     @Test
@@ -143,7 +162,8 @@ class FanOutTest {
         for (int i = 0; i < 20; i++) client.search("", "");
         assertThat(rig.node(chosen).received).doesNotContain(QUERY);
         woken.complete(null);
-        TestCluster.eventually(() -> assertThat(nodesAnswering(client, "shopper-7")).contains(chosen));
+        TestCluster.eventually(
+                () -> assertThat(nodesAnswering(client, "shopper-7")).contains(chosen));
     }
 
     @Test
@@ -159,15 +179,24 @@ class FanOutTest {
 
     @Test
     void aDeadNodeIsPassedOver() {
-        gate("", () -> CompletableFuture.failedFuture(new UnreachableException("connection refused", false)), "a1", "a2");
+        gate(
+                "",
+                () -> CompletableFuture.failedFuture(new UnreachableException("connection refused", false)),
+                "a1",
+                "a2");
         assertThat(nodesAnswering(client, "_shards:0,2")).containsExactly("p", "p");
     }
 
     @Test
     void overloadIsA429AndIsNotMultiplied() {
         gate(QUERY, () -> CompletableFuture.failedFuture(SluiceException.rejected("too busy")), "a1", "a2");
-        for (int i = 0; i < 1_000; i++) assertFails(client.request("search", "preference=_shards:0", ""), 429, "too busy");
-        assertThat(rig.nodes().stream().flatMap(node -> node.received.stream()).filter(QUERY::equals).count()).isBetween(1_000L, 1_110L);
+        for (int i = 0; i < 1_000; i++)
+            assertFails(client.request("search", "preference=_shards:0", ""), 429, "too busy");
+        assertThat(rig.nodes().stream()
+                        .flatMap(node -> node.received.stream())
+                        .filter(QUERY::equals)
+                        .count())
+                .isBetween(1_000L, 1_110L);
         assertThat(rig.node("p").received).isEmpty();
     }
 
@@ -176,7 +205,10 @@ class FanOutTest {
         gate(QUERY, CompletableFuture::new, "p");
         assertFails(client.request("search", "preference=_primary&timeout=30ms", ""), 503, "Time exceeded");
         assertThat(rig.node("p").sawCancellation).succeedsWithin(Duration.ofSeconds(30));
-        assertThat(client.search("preference=_primary&allow_partial_search_results=true", "{'timeout':'30ms'}").path("timed_out").asBoolean()).isTrue();
+        assertThat(client.search("preference=_primary&allow_partial_search_results=true", "{'timeout':'30ms'}")
+                        .path("timed_out")
+                        .asBoolean())
+                .isTrue();
     }
 
     @Test
@@ -224,13 +256,16 @@ class FanOutTest {
 
     @Test
     void aPointInTimeKeepsItsViewUntilItIsDeleted() throws IOException {
-        String id = client.request("create_pit", "index=items&keep_alive=1m", "").path("pit_id").asText();
+        String id = client.request("create_pit", "index=items&keep_alive=1m", "")
+                .path("pit_id")
+                .asText();
         rig.load("{'price':9}");
         age(60_000, "p", "a1", "a2", "b1", "b2");
         String body = "{'size':100,'sort':'price','pit':{'id':'" + id + "'}}";
         assertThat(rig.node("b2").search("", body).findValuesAsText("price")).containsExactly("0", "1", "2", "3");
         assertFails(client.request("create_pit", "index=items&keep_alive=1m", ""), 503, "60.0 s");
-        assertThat(rig.node("p").request("get_all_pits", "", "").findValuesAsText("pit_id")).containsExactly(id);
+        assertThat(rig.node("p").request("get_all_pits", "", "").findValuesAsText("pit_id"))
+                .containsExactly(id);
         rig.node("p").request("delete_pit", "", "{'pit_id':['" + id + "']}");
         assertFails(client.request("search", "", body), 404, "search_context_missing_exception");
         rig.awaitNoOpenView();
@@ -247,7 +282,11 @@ class FanOutTest {
     void openScrollsAreBounded() {
         for (int i = 0; i < 500; i++) client.search("scroll=1m", "");
         assertFails(client.request("search", "scroll=1m", ""), 429, "500 scrolls");
-        assertThat(rig.node("p").request("clear_scroll", "scroll_id=_all", "").path("num_freed").asInt()).isEqualTo(500);
+        assertThat(rig.node("p")
+                        .request("clear_scroll", "scroll_id=_all", "")
+                        .path("num_freed")
+                        .asInt())
+                .isEqualTo(500);
         rig.awaitNoOpenView();
     }
 }

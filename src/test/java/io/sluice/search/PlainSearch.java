@@ -5,13 +5,12 @@ import io.sluice.common.Json;
 import io.sluice.index.ShardView;
 import io.sluice.index.StoredDocument;
 import io.sluice.index.StoredDocuments;
+import io.sluice.query.QueryCompiler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-
-import io.sluice.query.QueryCompiler;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
@@ -37,7 +36,10 @@ final class PlainSearch {
             try (ShardView view = rig.shards.get(shard).acquire()) {
                 IndexSearcher searcher = new IndexSearcher(view.reader());
                 searcher.setQueryCache(null);
-                ScoreDoc[] all = searcher.search(compiled, new TopScoreDocCollectorManager(view.reader().maxDoc() + 1, Integer.MAX_VALUE)).scoreDocs;
+                ScoreDoc[] all = searcher.search(
+                                compiled,
+                                new TopScoreDocCollectorManager(view.reader().maxDoc() + 1, Integer.MAX_VALUE))
+                        .scoreDocs;
                 Arrays.sort(all, Comparator.comparingInt(found -> found.doc));
                 StoredDocuments stored = new StoredDocuments(view.reader());
                 for (ScoreDoc found : all) {

@@ -1,12 +1,22 @@
 package io.sluice.search;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Json;
 import io.sluice.common.ShardId;
 import io.sluice.index.LocalCopies;
+import io.sluice.mapping.Schemas;
+import io.sluice.rest.Errors;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.search.SearchEndpoints;
 import io.sluice.shard.Freshness;
 import io.sluice.transport.Transport;
 import java.nio.charset.StandardCharsets;
@@ -22,16 +32,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.sluice.mapping.Schemas;
-import io.sluice.rest.Errors;
-import io.sluice.rest.IndexResolver;
-import io.sluice.rest.RestRequest;
-import io.sluice.rest.RestResponse;
-import io.sluice.rest.Route;
-import io.sluice.rest.search.SearchEndpoints;
 
 /** One node's real search side, on a network and copies that a test controls. */
 final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseable {
@@ -64,19 +64,31 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
 
     /** The parameters are written as in a URL, without escapes. Single quotes in the body stand for double ones. */
     CompletableFuture<RestResponse> send(String routeName, String parameters, String body) {
-        Route route = routes.stream().filter(candidate -> candidate.name().equals(routeName)).findFirst().orElseThrow();
-        Map<String, String> params = Arrays.stream(parameters.split("&", -1)).filter(pair -> !pair.isEmpty()).map(pair -> pair.split("=", 2)).collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
-        assertThat(params.keySet()).allMatch(key -> key.equals("index") || route.params().contains(key));
-        RestRequest request = new RestRequest("POST", params, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+        Route route = routes.stream()
+                .filter(candidate -> candidate.name().equals(routeName))
+                .findFirst()
+                .orElseThrow();
+        Map<String, String> params = Arrays.stream(parameters.split("&", -1))
+                .filter(pair -> !pair.isEmpty())
+                .map(pair -> pair.split("=", 2))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+        assertThat(params.keySet())
+                .allMatch(key -> key.equals("index") || route.params().contains(key));
+        RestRequest request =
+                new RestRequest("POST", params, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
         return Cancellable.then(CompletableFuture.completedFuture(request), route.handler()::handle);
     }
 
     /** The answer's JSON, which is the error's if it fails. */
     JsonNode request(String routeName, String parameters, String body) {
-        return send(routeName, parameters, body).orTimeout(60, TimeUnit.SECONDS).thenApply(response -> {
-            response.lastCheck().run();
-            return Json.parse(response.body());
-        }).exceptionally(failure -> Errors.body(Errors.explain(failure))).join();
+        return send(routeName, parameters, body)
+                .orTimeout(60, TimeUnit.SECONDS)
+                .thenApply(response -> {
+                    response.lastCheck().run();
+                    return Json.parse(response.body());
+                })
+                .exceptionally(failure -> Errors.body(Errors.explain(failure)))
+                .join();
     }
 
     /** A search that must succeed. */
@@ -122,7 +134,8 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
     public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
         RigNode other = rig.node(node);
         other.received.add(action.name());
-        CompletableFuture<byte[]> reply = Cancellable.then(other.gate.apply(action).copy(), _ -> other.handlers.get(action).handle(name, request));
+        CompletableFuture<byte[]> reply = Cancellable.then(
+                other.gate.apply(action).copy(), _ -> other.handlers.get(action).handle(name, request));
         reply.whenComplete((_, failure) -> {
             if (failure instanceof CancellationException) other.sawCancellation.complete(null);
         });

@@ -2,22 +2,20 @@ package io.sluice.search;
 
 import io.sluice.common.CheckpointId;
 import io.sluice.index.IndexResources;
-import io.sluice.index.IndexWarmUp;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
 import io.sluice.index.ShardWriter;
+import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.Schema;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Snapshot;
+import io.sluice.write.FakeLink;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-
-import io.sluice.mapping.DocumentParser;
-import io.sluice.mapping.Schema;
-import io.sluice.write.FakeLink;
 import org.apache.lucene.index.DirectoryReader;
 
 /** A real shard whose checkpoints a test publishes by hand. It counts the views that are open. */
@@ -52,7 +50,9 @@ final class RigShard implements Closeable {
 
     void publish() throws IOException {
         ShardWriter.Capture capture = writer.capture();
-        storage.serve(new CheckpointId(1, ++checkpoint), new Snapshot(capture.files(), capture.readerState(), new byte[0], seqNo, 1));
+        storage.serve(
+                new CheckpointId(1, ++checkpoint),
+                new Snapshot(capture.files(), capture.readerState(), new byte[0], seqNo, 1));
         storage.keepOnly(capture.files().stream().map(IndexFile::name).collect(Collectors.toSet()));
         capture.release().run();
     }

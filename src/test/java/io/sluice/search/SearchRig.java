@@ -1,10 +1,15 @@
 package io.sluice.search;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.cluster.Layout;
 import io.sluice.common.Json;
 import io.sluice.common.ShardId;
 import io.sluice.index.IndexResources;
+import io.sluice.launch.TestCluster;
+import io.sluice.mapping.Schema;
+import io.sluice.write.FakeCatalog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,11 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.sluice.launch.TestCluster;
-import io.sluice.mapping.Schema;
-import io.sluice.write.FakeCatalog;
 
 /**
  * An index named {@code items} on nodes in one process. Node {@code p} has every primary, and {@code client} has no copy. Even
@@ -46,7 +46,11 @@ final class SearchRig implements Closeable {
         schema = Schema.of(catalog.index().settings(), catalog.index().mappings());
         for (int i = 0; i < shardCount; i++) {
             shards.add(new RigShard(root.resolve("shard" + i), resources, schema));
-            layout.shards().put(catalog.index().shard(i), new Layout.Assignment("p", 0, false, i % 2 == 0 ? List.of("a1", "a2") : List.of("b1", "b2"), List.of()));
+            layout.shards()
+                    .put(
+                            catalog.index().shard(i),
+                            new Layout.Assignment(
+                                    "p", 0, false, i % 2 == 0 ? List.of("a1", "a2") : List.of("b1", "b2"), List.of()));
         }
         for (String name : List.of("client", "p", "a1", "a2", "b1", "b2")) {
             layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false, 1));
@@ -59,12 +63,16 @@ final class SearchRig implements Closeable {
     }
 
     static List<String> ids(JsonNode answer) {
-        return answer.at("/hits/hits").valueStream().map(hit -> hit.path("_id").asText()).toList();
+        return answer.at("/hits/hits")
+                .valueStream()
+                .map(hit -> hit.path("_id").asText())
+                .toList();
     }
 
     /** Puts document {@code i} in shard {@code i} modulo their number, with {@code i} as its id, and publishes. */
     void load(String... singleQuoted) throws IOException {
-        for (int i = 0; i < singleQuoted.length; i++) shards.get(i % shards.size()).put("" + i, singleQuoted[i].replace('\'', '"'));
+        for (int i = 0; i < singleQuoted.length; i++)
+            shards.get(i % shards.size()).put("" + i, singleQuoted[i].replace('\'', '"'));
         publish();
     }
 

@@ -1,12 +1,11 @@
 package io.sluice.rest.search;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Json;
+import io.sluice.common.JsonOptions;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -165,9 +164,7 @@ final class FixedViewEndpoints {
 
     private static List<String> ids(RestRequest request, String name) {
         JsonOptions body = Options.of(name, request.json());
-        List<String> inBody = body.list(name).stream()
-                .map(JsonNode::asText)
-                .toList();
+        List<String> inBody = body.list(name).stream().map(JsonNode::asText).toList();
         body.finish();
         List<String> ids = inBody.isEmpty() ? request.list(name) : inBody;
         if (ids.isEmpty() || ids.size() > MAX_IDS)

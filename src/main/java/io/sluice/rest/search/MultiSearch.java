@@ -7,8 +7,9 @@ import io.sluice.common.SluiceException;
 import io.sluice.rest.Errors;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
-import io.sluice.search.gather.Stopwatch;
 import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.request.SearchBody;
 import io.sluice.search.syntax.JsonOutput;
@@ -40,7 +41,7 @@ final class MultiSearch {
 
     private final Searches searches;
     private final RestRequest request;
-    private final Stopwatch started = Stopwatch.start();
+    private final Moment started = Moment.now(Clock.SYSTEM);
     private final AtomicLong heldBytes = new AtomicLong();
     private final CompletableFuture<RestResponse> response = new CompletableFuture<>();
 
@@ -152,7 +153,7 @@ final class MultiSearch {
         try {
             JsonOutput out = new JsonOutput(1_024);
             out.json().writeStartObject();
-            out.json().writeNumberField("took", started.millis() - 1);
+            out.json().writeNumberField("took", started.ageMillis());
             out.json().writeArrayFieldStart("responses");
             for (CompletableFuture<Answer> answer : answers) out.raw(render(answer, lastChecks));
             out.json().writeEndArray();

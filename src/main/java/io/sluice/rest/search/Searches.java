@@ -20,6 +20,7 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import io.sluice.search.request.SearchBody;
 import io.sluice.search.request.SearchRequest;
+import io.sluice.search.request.SortKey;
 import io.sluice.write.Routing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +52,8 @@ record Searches(SearchService service, IndexResolver resolver) {
 
     CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body) {
         RestRequest request = parameters.request();
+        if (body.request().sort().stream().anyMatch(SortKey::isShardDoc))
+            throw invalid("_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
         Preference preference = Preference.parse(request.param("preference"));
         Duration maxStaleness = parameters.maxStaleness();
         Token token = Objects.requireNonNullElse(parameters.token(), Token.EMPTY);

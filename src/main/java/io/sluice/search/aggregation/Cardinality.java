@@ -1,9 +1,8 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.common.JsonOptions;
-
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
+import io.sluice.common.JsonOptions;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.util.function.ToDoubleFunction;

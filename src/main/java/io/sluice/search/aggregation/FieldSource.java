@@ -1,8 +1,7 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.MappedField;
 import io.sluice.mapping.MappedField.DocValues;
@@ -39,6 +38,7 @@ final class FieldSource {
     }
 
     Column column(Scope scope) {
+        if (name.equals("_index")) return new KeywordColumn(null, scope.indexName(), scope.terms());
         MappedField mapped = scope.schema().field(name);
         MappedField field = mapped == null ? standIn : mapped;
         if (field.requireDocValues() == DocValues.KEYWORD) {

@@ -1,8 +1,7 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
@@ -23,8 +22,8 @@ final class Filters implements Aggregation {
     private final List<String> keys = new ArrayList<>();
 
     Filters(JsonOptions options, Aggregations children) {
-        JsonNode filters = options.require("filters");
-        if (filters.isEmpty()) throw SluiceException.illegalArgument("[filters] cannot be empty.");
+        JsonNode filters = options.get("filters");
+        if (filters == null || filters.isEmpty()) throw SluiceException.illegalArgument("[filters] cannot be empty.");
         if (filters.size() > MAX_FILTERS)
             throw SluiceException.illegalArgument("[filters] has more than " + MAX_FILTERS + " queries");
         this.children = children;

@@ -1,10 +1,9 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
+import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.ValueFormat;
 import io.sluice.search.syntax.Options;

@@ -1,11 +1,9 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.common.JsonOptions;
-
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
+import io.sluice.common.JsonOptions;
 import io.sluice.mapping.ValueFormat;
-import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.List;

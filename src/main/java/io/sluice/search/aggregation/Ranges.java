@@ -1,8 +1,7 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.ValueFormat;
 import io.sluice.search.syntax.Options;
@@ -22,7 +21,8 @@ final class Ranges implements Aggregation {
             @Nullable JsonNode to) {
         static Range parse(JsonNode definition) {
             JsonOptions options = Options.of("ranges", definition);
-            Range range = new Range(options.text("key"), Options.scalar(options, "from"), Options.scalar(options, "to"));
+            Range range =
+                    new Range(options.text("key"), Options.scalar(options, "from"), Options.scalar(options, "to"));
             options.finish();
             return range;
         }
@@ -41,9 +41,7 @@ final class Ranges implements Aggregation {
         this.type = type;
         this.source = new FieldSource(type, options, type.equals("range") ? "double" : "date");
         this.children = children;
-        this.ranges = options.list("ranges").stream()
-                .map(Range::parse)
-                .toList();
+        this.ranges = options.list("ranges").stream().map(Range::parse).toList();
         this.keyed = options.flag("keyed", false);
         if (ranges.isEmpty())
             throw SluiceException.illegalArgument("No [ranges] specified for the [" + type + "] aggregation");

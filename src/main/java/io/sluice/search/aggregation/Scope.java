@@ -13,6 +13,7 @@ import org.apache.lucene.search.Query;
  * @param queries compiles a filter for this shard's index
  */
 public record Scope(
+        String indexName,
         Schema schema,
         IndexSearcher searcher,
         Function<JsonNode, Query> queries,

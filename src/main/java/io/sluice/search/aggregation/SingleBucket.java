@@ -1,9 +1,7 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.search.syntax.Options;
+import io.sluice.common.JsonOptions;
 import java.io.IOException;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;

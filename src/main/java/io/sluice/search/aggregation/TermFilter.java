@@ -1,8 +1,7 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.search.syntax.Options;
 import java.util.function.Predicate;

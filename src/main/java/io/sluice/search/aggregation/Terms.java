@@ -1,9 +1,8 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.common.JsonOptions;
-
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
+import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.MappedField.DocValues;
 import io.sluice.mapping.ValueFormat;

@@ -7,12 +7,12 @@ import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Token;
 import io.sluice.mapping.Schema;
+import io.sluice.runtime.Moment;
 import io.sluice.search.aggregation.Bucket;
 import io.sluice.search.aggregation.Output;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Search;
-import io.sluice.search.gather.Stopwatch;
 import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.message.Hit;
 import io.sluice.search.message.ShardRef;
@@ -38,7 +38,7 @@ public record Answer(
         AnswerStyle style,
         List<Schema> schemas,
         Freshness catalog,
-        Stopwatch started,
+        Moment started,
         @Nullable String scrollId) {
     /** {@code staleness_millis} allows this long for the answer to leave. */
     private static final long LEAVING_MILLIS = 1_000;
@@ -93,7 +93,7 @@ public record Answer(
         if (request.pointInTime() != null)
             json.writeStringField("pit_id", request.pointInTime().id());
         if (style.countOnly()) json.writeNumberField("count", gathered.total());
-        else json.writeNumberField("took", started.millis() - 1);
+        else json.writeNumberField("took", started.ageMillis());
         if (!style.countOnly() || gathered.timedOut()) json.writeBooleanField("timed_out", gathered.timedOut());
         writeShards(json);
         if (!style.countOnly()) writeHits(request, out);

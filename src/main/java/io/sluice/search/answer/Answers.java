@@ -7,10 +7,11 @@ import io.sluice.common.Cancellable;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Search;
-import io.sluice.search.gather.Stopwatch;
 import io.sluice.search.serve.Lane;
 import io.sluice.shard.Freshness;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class Answers {
 
     /** Cancelling the future stops the search. */
     public CompletableFuture<Answer> to(Search search, AnswerStyle style) {
-        Stopwatch started = Stopwatch.start();
+        Moment started = Moment.now(Clock.SYSTEM);
         boolean fixed = !search.shards().isEmpty() && search.shards().getFirst().pin() != null;
         Freshness catalogAge = fixed ? () -> 0 : catalog.freshness();
         return Cancellable.then(gatherer.gather(search), gathered -> {

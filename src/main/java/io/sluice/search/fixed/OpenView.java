@@ -67,7 +67,9 @@ final class OpenView {
 
     /** Starts the keep-alive again, with a new length unless that is negative. Returns the lease for the shards' nodes. */
     synchronized Task.Lease renew(long newKeepAliveMillis) {
-        if (newKeepAliveMillis >= 0) keepAliveMillis = newKeepAliveMillis;
+        // Others may share a point in time, so one search cannot shorten its life.
+        long least = kind == FixedViews.Kind.POINT_IN_TIME ? keepAliveMillis : 0;
+        if (newKeepAliveMillis >= least) keepAliveMillis = newKeepAliveMillis;
         expiresNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(keepAliveMillis);
         return FixedViews.lease(id, keepAliveMillis);
     }

@@ -3,6 +3,8 @@ package io.sluice.search.gather;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Failures;
 import io.sluice.common.SluiceException;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import io.sluice.search.gather.CopyChooser.Choice;
 import io.sluice.search.gather.Target.Miss;
 import io.sluice.search.gather.Target.Why;
@@ -97,7 +99,7 @@ final class FanOut {
         private final Peer peer;
         private final boolean spare;
         private final List<Target> targets = new ArrayList<>();
-        private final Stopwatch sent = Stopwatch.start();
+        private final Moment sent = Moment.now(Clock.SYSTEM);
         private final CompletableFuture<List<Part>> result = new CompletableFuture<>();
         private final CompletableFuture<List<Part>> backup = new CompletableFuture<>();
         private final AtomicBoolean backupStarted = new AtomicBoolean();
@@ -138,7 +140,7 @@ final class FanOut {
             boolean usable = !answer.served().isEmpty();
             long limit = search.task().maxAgeMillis();
             for (NodeAnswer.Served served : answer.served()) {
-                long age = served.ageOnArrivalMillis() + sent.millis();
+                long age = served.ageOnArrivalMillis() + sent.ageMillis();
                 if (age <= limit) continue;
                 refusals.put(served.rank(), Refusal.stale(served.rank(), served.checkpoint(), age, limit));
                 usable = false;

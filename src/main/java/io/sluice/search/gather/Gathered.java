@@ -1,6 +1,7 @@
 package io.sluice.search.gather;
 
 import io.sluice.common.SluiceException;
+import io.sluice.runtime.Moment;
 import io.sluice.search.message.Hit;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.ShardRef;
@@ -23,9 +24,9 @@ public record Gathered(
         List<Missing> missing,
         boolean timedOut) {
     /** The checkpoint that answered for a shard. Its age keeps growing. */
-    public record Source(ShardRef shard, String node, NodeAnswer.Served served, Stopwatch sent) {
+    public record Source(ShardRef shard, String node, NodeAnswer.Served served, Moment sent) {
         public long ageMillis() {
-            return Math.max(0, served.ageOnArrivalMillis() + sent.millis());
+            return Math.max(0, served.ageOnArrivalMillis() + sent.ageMillis());
         }
 
         public ShardRef pinned() {

@@ -3,6 +3,7 @@ package io.sluice.search.gather;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Failures;
 import io.sluice.common.SluiceException;
+import io.sluice.runtime.Moment;
 import io.sluice.search.message.Hit;
 import io.sluice.search.message.Matches;
 import io.sluice.search.message.NodeAnswer;
@@ -54,7 +55,7 @@ public final class Gatherer {
         boolean timedOut = false;
         for (Part part : parts) {
             switch (part) {
-                case Part.Answered(Peer peer, NodeAnswer answer, Stopwatch sent) -> {
+                case Part.Answered(Peer peer, NodeAnswer answer, Moment sent) -> {
                     matches.add(answer.findings().matches());
                     if (answer.findings().aggregations().length > 0)
                         aggregations.add(answer.findings().aggregations());

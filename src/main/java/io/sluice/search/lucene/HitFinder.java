@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.FieldDoc;
@@ -48,7 +49,7 @@ final class HitFinder {
     /** Whether hits depend on a shard's own document numbers, which a group of several would change. */
     static boolean needsSingleShards(SearchRequest request, @Nullable Hit after) {
         return after != null
-                || request.sort().stream().anyMatch(key -> key.field().equals(SortKey.DOC));
+                || request.sort().stream().anyMatch(key -> key.field().equals(SortKey.DOC) || key.isShardDoc());
     }
 
     /** The total is exact if it is at most the limit. */
@@ -93,15 +94,25 @@ final class HitFinder {
         if (after == null && request.searchAfter().isEmpty()) return null;
         @Nullable Object[] values = new Object[plan.sort.size()];
         JsonNode shown = Json.MAPPER.valueToTree(after == null ? request.searchAfter() : after.sortValues());
-        for (int i = 0; i < values.length; i++) values[i] = plan.sort.get(i).parse(shown.get(i));
+        for (int i = 0; i < values.length; i++) {
+            values[i] = plan.sort.get(i).parse(shown.get(i));
+            if (request.sort().get(i).isShardDoc())
+                values[i] = placeOf((int) (shown.get(i).asLong() >> Integer.SIZE), (int)
+                        shown.get(i).asLong());
+        }
         return new FieldDoc(lastDocAmongTies(), Float.NaN, values);
     }
 
     /** Of the documents that tie with the previous page's last hit, the last one that has been shown. */
     private int lastDocAmongTies() {
-        int rank = group.shards.getFirst().rank;
-        if (after == null || rank < after.rank()) return Integer.MAX_VALUE;
-        return rank == after.rank() ? after.doc() : -1;
+        return after == null ? Integer.MAX_VALUE : placeOf(after.rank(), after.doc());
+    }
+
+    /** Where a document of any shard falls among this shard's, when shards follow each other by rank. */
+    private int placeOf(int rank, int doc) {
+        int own = group.shards.getFirst().rank;
+        if (rank == own) return doc;
+        return rank > own ? IndexWriter.MAX_DOCS : -1;
     }
 
     private List<Hit> collapsed(MappedField field) throws IOException {
@@ -128,7 +139,9 @@ final class HitFinder {
         List<@Nullable Object> sortValues = new ArrayList<>(plan.sort.size());
         for (int i = 0; i < plan.sort.size(); i++) {
             Object value = ((FieldDoc) found).fields[i];
-            sortValues.add(plan.sort.get(i).show(value));
+            if (request.sort().get(i).isShardDoc())
+                sortValues.add((long) group.shardOf(found.doc).rank << Integer.SIZE | found.doc);
+            else sortValues.add(plan.sort.get(i).show(value));
             if (request.sort().get(i).field().equals(SortKey.SCORE)) score = (Float) value;
         }
         return new Hit(

@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Json;
 import io.sluice.index.StoredDocument;
 import io.sluice.index.StoredDocuments;
 import io.sluice.mapping.MappedField;
@@ -12,9 +13,11 @@ import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.JsonOutput;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.search.Explanation;
 import org.jspecify.annotations.Nullable;
 
 /** Turns hits into the JSON that the client gets, so that no later step parses a source. Threads share it. */
@@ -29,7 +32,8 @@ final class HitRenderer {
         this.fields = new HitFields(contents, schema, collapse);
     }
 
-    byte[] render(Hit hit, IndexReader reader, StoredDocuments documents) throws IOException {
+    byte[] render(Hit hit, IndexReader reader, StoredDocuments documents, @Nullable Explanation explanation)
+            throws IOException {
         StoredDocument document = documents.read(hit.doc(), contents.source().enabled() || fields.needsSource());
         byte[] source = contents.source().enabled() ? contents.source().apply(document.source()) : Hit.NOT_FETCHED;
         JsonOutput out = new JsonOutput(source.length + 160);
@@ -56,7 +60,18 @@ final class HitRenderer {
             for (Object value : hit.sortValues()) Scalars.render(value, json);
             json.writeEndArray();
         }
+        if (explanation != null) json.writeObjectField("_explanation", describe(explanation));
         json.writeEndObject();
         return out.finish();
+    }
+
+    private static ObjectNode describe(Explanation explanation) {
+        ObjectNode node =
+                Json.object().putPOJO("value", explanation.getValue()).put("description", explanation.getDescription());
+        node.putArray("details")
+                .addAll(Arrays.stream(explanation.getDetails())
+                        .map(HitRenderer::describe)
+                        .toList());
+        return node;
     }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.LRUQueryCache;
 import org.apache.lucene.search.QueryCachingPolicy;
 import org.apache.lucene.search.UsageTrackingQueryCachingPolicy;
@@ -104,7 +105,8 @@ public final class LuceneSearch {
 
         Hit fetch(Hit hit) throws IOException {
             if (documents == null) documents = new StoredDocuments(scanner.getIndexReader());
-            return hit.withJson(plan.renderer.render(hit, scanner.getIndexReader(), documents));
+            Explanation explanation = plan.request.contents().explain() ? scanner.explain(plan.query, hit.doc()) : null;
+            return hit.withJson(plan.renderer.render(hit, scanner.getIndexReader(), documents, explanation));
         }
     }
 
@@ -140,7 +142,8 @@ public final class LuceneSearch {
             Bucket root = aggregations.newBucket(workspace);
             for (Part part : byRank.values()) {
                 Plan plan = part.plan;
-                Scope scope = new Scope(plan.schema, part.scanner, plan::filter, plan::now, terms, workspace);
+                Scope scope =
+                        new Scope(plan.indexName, plan.schema, part.scanner, plan::filter, plan::now, terms, workspace);
                 long before = root.count();
                 part.scanner.scan(plan.query, aggregations.collector(scope, root, false));
                 aggregated += root.count() - before;

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A request compiled for one version of one index. Threads share it. */
 final class Plan {
     final SearchRequest request;
+    final String indexName;
     final Schema schema;
 
     /** What aggregations count. */
@@ -45,6 +46,7 @@ final class Plan {
 
     Plan(SearchRequest request, IndexRef index, Schema schema, long nowMillis) {
         this.request = request;
+        this.indexName = index.name();
         this.schema = schema;
         this.nowMillis = nowMillis;
         JsonNode aliasFilter =

@@ -28,7 +28,7 @@ record SortColumn(SortField field, Function<Object, Object> shown, Function<Json
             case SortKey.SCORE ->
                 new SortColumn(new SortField(null, SortField.Type.SCORE, !key.descending()), score -> score, value ->
                         (float) number(value));
-            case SortKey.DOC ->
+            case SortKey.DOC, SortKey.SHARD_DOC ->
                 new SortColumn(
                         new SortField(null, SortField.Type.DOC, key.descending()),
                         doc -> ((Integer) doc).longValue(),

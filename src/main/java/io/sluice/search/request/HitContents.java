@@ -1,8 +1,7 @@
 package io.sluice.search.request;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.common.SourceFilter;
 import io.sluice.search.syntax.Options;
@@ -19,6 +18,7 @@ public record HitContents(
         SourceFilter source,
         boolean version,
         boolean seqNoAndTerm,
+        boolean explain,
         List<FieldPattern> storedFields,
         List<FieldPattern> docValueFields,
         List<FieldPattern> sourceFields) {
@@ -53,6 +53,7 @@ public record HitContents(
                 source,
                 body.flag("version", false),
                 body.flag("seq_no_primary_term", false),
+                body.flag("explain", false),
                 storedFields,
                 patterns("docvalue_fields", body.get("docvalue_fields")),
                 sourceFields);

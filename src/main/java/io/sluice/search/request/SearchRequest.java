@@ -1,9 +1,8 @@
 package io.sluice.search.request;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
+import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.syntax.Options;
@@ -59,9 +58,7 @@ public record SearchRequest(
 
     public static SearchRequest parse(JsonNode json) {
         JsonOptions body = Options.of("search", json.isMissingNode() ? Json.object() : json);
-        for (String key : List.of("explain", "profile")) {
-            if (body.flag(key, false)) throw SluiceException.parsing("[search] does not support [" + key + "]");
-        }
+        body.onlyDefault("profile", "false");
         SearchRequest request = new SearchRequest(
                 body.get("query"),
                 body.get("post_filter"),

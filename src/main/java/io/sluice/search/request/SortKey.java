@@ -1,9 +1,8 @@
 package io.sluice.search.request;
 
-import io.sluice.common.JsonOptions;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
+import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.search.syntax.Options;
 import java.util.ArrayList;
@@ -26,6 +25,10 @@ public record SortKey(
         @Nullable String unmappedType) {
     public static final String SCORE = "_score";
     public static final String DOC = "_doc";
+
+    /** A number that differs for every document of a point in time: its shard's rank, then its place in the shard. */
+    public static final String SHARD_DOC = "_shard_doc";
+
     private static final int MAX_KEYS = 64;
 
     /** Which number stands for a document that has several. */
@@ -67,6 +70,10 @@ public record SortKey(
                 options.text("unmapped_type"));
         options.finish();
         return key;
+    }
+
+    public boolean isShardDoc() {
+        return field.equals(SHARD_DOC);
     }
 
     public boolean isBestScoreFirst() {

@@ -1,5 +1,7 @@
 package io.sluice.search.serve;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,7 +9,6 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class AdmissionTest {
     private static final long MILLI = 1_000_000;
@@ -27,7 +28,8 @@ class AdmissionTest {
         List<Long> waits = new ArrayList<>();
         for (long now = 0; now < 20_000; now++) {
             for (int i = 0; i < 3; i++) {
-                if (admission.admits(queue.isEmpty() ? 0 : (now - queue.element()) * MILLI, now * MILLI)) queue.add(now);
+                if (admission.admits(queue.isEmpty() ? 0 : (now - queue.element()) * MILLI, now * MILLI))
+                    queue.add(now);
             }
             if (!queue.isEmpty()) waits.add(now - queue.remove());
         }

@@ -1,5 +1,8 @@
 package io.sluice.search.serve;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.sluice.common.SluiceException;
 import java.time.Duration;
 import java.util.List;
@@ -10,8 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class LaneTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -19,12 +20,14 @@ class LaneTest {
     private final CountDownLatch cleanedUp = new CountDownLatch(1);
 
     private CompletableFuture<Object> runForEver(Lane lane) {
-        return lane.submit(pulse -> {
-            while (true) {
-                pulse.beat();
-                LockSupport.parkNanos(1_000_000);
-            }
-        }, cleanedUp::countDown);
+        return lane.submit(
+                pulse -> {
+                    while (true) {
+                        pulse.beat();
+                        LockSupport.parkNanos(1_000_000);
+                    }
+                },
+                cleanedUp::countDown);
     }
 
     @Test
@@ -42,8 +45,14 @@ class LaneTest {
         try (Lane lane = new Lane("test", 1, 0, Duration.ofHours(1))) {
             CompletableFuture<Object> endless = runForEver(lane);
             AtomicInteger cleanups = new AtomicInteger();
-            List<CompletableFuture<String>> jobs = Stream.generate(() -> lane.submit(_ -> "done", cleanups::incrementAndGet)).limit(5_000).toList();
-            assertThatThrownBy(jobs.getLast()::join).cause().isInstanceOfSatisfying(SluiceException.class, e -> assertThat(e.status()).isEqualTo(429));
+            List<CompletableFuture<String>> jobs = Stream.generate(
+                            () -> lane.submit(_ -> "done", cleanups::incrementAndGet))
+                    .limit(5_000)
+                    .toList();
+            assertThatThrownBy(jobs.getLast()::join)
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            SluiceException.class, e -> assertThat(e.status()).isEqualTo(429));
             assertThat(cleanups).hasValue(5_000 - lane.queued());
             endless.cancel(false);
             assertThat(jobs.getFirst()).succeedsWithin(PATIENCE);

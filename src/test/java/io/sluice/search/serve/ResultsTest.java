@@ -1,27 +1,30 @@
 package io.sluice.search.serve;
 
-import io.sluice.common.CheckpointId;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sluice.common.CheckpointId;
 import io.sluice.search.lucene.LuceneSearch.Result;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.request.SearchBody;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class ResultsTest {
     private final Results results = new Results(1 << 20, new SimpleMeterRegistry());
     private final List<CompletableFuture<Result>> searches = new ArrayList<>();
 
     private CompletableFuture<Findings> ask(long checkpoint) {
-        return results.get(new Results.Question(new SearchBody(new byte[0]), Share.WHOLE, List.of()), List.of(new CheckpointId(1, checkpoint)), () -> {
-            searches.add(new CompletableFuture<>());
-            return searches.getLast();
-        });
+        return results.get(
+                new Results.Question(new SearchBody(new byte[0]), Share.WHOLE, List.of()),
+                List.of(new CheckpointId(1, checkpoint)),
+                () -> {
+                    searches.add(new CompletableFuture<>());
+                    return searches.getLast();
+                });
     }
 
     @Test

@@ -1,0 +1,141 @@
+package io.sluice.rest.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The search endpoints on real processes. */
+class SearchIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--nodes=4");
+
+    private static final int ITEMS = 60;
+
+    private static TestCluster.Response post(String node, String path, String singleQuoted) {
+        return CLUSTER.callOn(node, "POST", path, singleQuoted.replace('\'', '"'));
+    }
+
+    private static void load(String index) {
+        CLUSTER.createIndex(index, "{\"settings\": {\"number_of_shards\": 3, \"number_of_replicas\": 2}}");
+        write(index, 0);
+    }
+
+    private static void write(String index, int edition) {
+        String bulk = IntStream.range(0, ITEMS)
+                .mapToObj(i -> "{'index':{'_id':'%d','routing':'s%d'}}\n{'price':%d,'seller':'s%d','edition':%d}\n"
+                        .formatted(i, i % 6, i, i % 6, edition))
+                .collect(Collectors.joining());
+        assertThat(post("node-1", "/" + index + "/_bulk?refresh=true", bulk)
+                        .ok()
+                        .path("errors")
+                        .asBoolean())
+                .isFalse();
+    }
+
+    @Test
+    void everyNodeAnswersRoutedAndWholeSearchesThroughAFilteredAlias() {
+        load("shop");
+        post(
+                        "node-1",
+                        "/_aliases",
+                        "{'actions':[{'add':{'index':'shop','alias':'cheap','filter':{'range':{'price':{'lt':12}}}}}]}")
+                .ok();
+        for (String node : CLUSTER.nodeNames()) {
+            JsonNode routed = post(
+                            node,
+                            "/shop/_search?routing=s2&checkpoints=true",
+                            "{'query':{'term':{'seller':'s2'}},'sort':{'price':'desc'},'size':2}")
+                    .ok();
+            assertThat(routed.findValuesAsText("_id")).containsExactly("56", "50");
+            assertThat(routed.path("checkpoints"))
+                    .singleElement()
+                    .satisfies(copy -> assertThat(CLUSTER.nodesHolding(
+                                    "shop", copy.path("shard").asInt(), false))
+                            .contains(copy.path("node").asText()));
+            JsonNode cheap = post(node, "/cheap/_search?q=seller:s1", "{'aggs':{'all':{'global':{}}}}")
+                    .ok();
+            assertThat(cheap.findValuesAsText("_id")).containsExactlyInAnyOrder("1", "7");
+            assertThat(cheap.at("/aggregations/all/doc_count").asInt()).isEqualTo(12);
+            assertThat(post(node, "/shop/_count", "").ok().path("count").asInt())
+                    .isEqualTo(ITEMS);
+        }
+    }
+
+    @Test
+    void aSellerSeesTheirOwnEditOnEveryCopy() {
+        load("edits");
+        for (String node : CLUSTER.nodeNames()) {
+            String token = post("node-1", "/edits/_doc/mine?token=true", "{'editor':'" + node + "'}")
+                    .ok()
+                    .path("token")
+                    .asText();
+            assertThat(token).isNotEmpty();
+            assertThat(post(node, "/edits/_search?preference=_local&q=_id:mine&token=" + token, "")
+                            .ok()
+                            .findValuesAsText("editor"))
+                    .containsExactly(node);
+        }
+    }
+
+    @Test
+    void aScrollKeepsItsViewThroughUpdatesAndAMerge() {
+        load("export");
+        JsonNode page = post("node-2", "/export/_search?scroll=1m", "{'size':25,'sort':'_doc'}")
+                .ok();
+        write("export", 1);
+        post("node-1", "/export/_forcemerge?max_num_segments=1", "").ok();
+        List<String> editions = new ArrayList<>();
+        while (!page.at("/hits/hits").isEmpty() && editions.size() <= ITEMS) {
+            editions.addAll(page.findValuesAsText("edition"));
+            page = post("node-3", "/_search/scroll", "{'scroll':'1m','scroll_id':" + page.path("_scroll_id") + "}")
+                    .ok();
+        }
+        assertThat(editions).hasSize(ITEMS).containsOnly("0");
+    }
+
+    @Test
+    void aPausedReplicaFailsNoSearch() {
+        load("pause");
+        String paused = CLUSTER.nodesHolding("pause", 0, false).getFirst();
+        String gatherer = CLUSTER.primaryOf("pause", 0);
+        CLUSTER.pause(paused);
+        try {
+            for (int i = 0; i < 20; i++) {
+                JsonNode answer = post(
+                                gatherer, "/pause/_search?checkpoints=true&preference=_prefer_nodes:" + paused, "")
+                        .ok();
+                assertThat(answer.at("/hits/total/value").asInt()).isEqualTo(ITEMS);
+                assertThat(answer.findValuesAsText("node")).doesNotContain(paused);
+            }
+        } finally {
+            CLUSTER.resume(paused);
+        }
+    }
+
+    @Test
+    void aStoreOutageStopsSearchesUnlessTheyAskForAnOlderView() {
+        load("outage");
+        CLUSTER.pause("store");
+        try {
+            TestCluster.eventually(() -> {
+                TestCluster.Response refused = post("node-1", "/outage/_search", "");
+                assertThat(refused.status()).isEqualTo(503);
+                assertThat(refused.body()).contains("outage[", "behind its primary");
+            });
+            JsonNode old =
+                    post("node-1", "/outage/_search?max_staleness=5m", "").ok();
+            assertThat(old.at("/hits/total/value").asInt()).isEqualTo(ITEMS);
+            assertThat(old.path("staleness_millis").asLong()).isGreaterThan(10_000);
+        } finally {
+            CLUSTER.resume("store");
+        }
+        TestCluster.eventually(() -> post("node-1", "/outage/_search", "").ok());
+    }
+}
