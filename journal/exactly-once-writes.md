@@ -30,6 +30,10 @@ Only the last was built; the others were rejected on paper.
 - **Delete markers are not exact.** The model test first assumed that an expired marker stays gone, and all six seeds
   failed: the next primary finds it in the last checkpoint, with the age that it had then. Making expiry exact needs a
   log record for each expiry. The promise is "at least 60 s", so the model now expects exactly that return.
+- **Held requests were resent together.** With a primary paused, writes on other nodes often waited for the whole pause
+  (7 to 9 s) although the failover took 3. The first guess was a missed layout change. In fact the new primary had applied
+  them at once, but the router had put every held request into one call, and a `wait_for` among them was waiting for the
+  paused copy. A call now carries one client request.
 
 ## One batch at a time
 

@@ -37,7 +37,9 @@ final class Courier implements AutoCloseable {
     private final CatalogService catalog;
     private final ClusterView cluster;
     private final Transport transport;
-    private final Set<Delivery> open = ConcurrentHashMap.newKeySet();
+    /** By request. A call is answered as a whole, so one that mixed requests would make a write wait for a merge. */
+    private final Set<List<Delivery>> open = ConcurrentHashMap.newKeySet();
+
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("write-retry").daemon().factory());
 
@@ -47,16 +49,16 @@ final class Courier implements AutoCloseable {
         this.transport = transport;
         timer.setRemoveOnCancelPolicy(true);
         cluster.onChange(_ -> {
-            if (!open.isEmpty() && !timer.isShutdown()) timer.execute(() -> send(List.copyOf(open), false));
+            if (!open.isEmpty() && !timer.isShutdown())
+                timer.execute(() -> open.forEach(request -> send(request, false)));
         });
     }
 
     void deliver(List<Delivery> deliveries) {
-        for (Delivery delivery : deliveries) {
-            open.add(delivery);
-            var _ = delivery.reply().whenComplete((_, _) -> open.remove(delivery));
-        }
-        send(deliveries, true);
+        List<Delivery> request = List.copyOf(deliveries);
+        open.add(request);
+        var _ = Delivery.all(request).whenComplete((_, _) -> open.remove(request));
+        send(request, true);
     }
 
     /** Sends those that should be with another node than they are, and with {@code due} also those that are pausing. */
@@ -106,7 +108,7 @@ final class Courier implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
-        List.copyOf(open).forEach(Delivery::giveUp);
+        open.forEach(request -> request.forEach(Delivery::giveUp));
     }
 
     private final class Call {
@@ -138,9 +140,8 @@ final class Courier implements AutoCloseable {
                         }
                     });
             // A paused node never answers, so let go of the call once its requests were answered elsewhere.
-            var _ = CompletableFuture.allOf(attempts.stream()
-                            .map(attempt -> attempt.delivery().reply())
-                            .toArray(CompletableFuture[]::new))
+            var _ = Delivery.all(
+                            attempts.stream().map(Delivery.Attempt::delivery).toList())
                     .whenComplete((_, _) -> call.cancel(false));
         }
     }

@@ -3,6 +3,7 @@ package io.sluice.write;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -135,6 +136,10 @@ final class Delivery {
             reason += ". The last problem: " + lastProblem;
         }
         reply.completeExceptionally(unavailable(reason));
+    }
+
+    static CompletableFuture<Void> all(List<Delivery> deliveries) {
+        return CompletableFuture.allOf(deliveries.stream().map(Delivery::reply).toArray(CompletableFuture[]::new));
     }
 
     static SluiceException unavailable(String reason) {

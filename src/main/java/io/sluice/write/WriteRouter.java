@@ -96,14 +96,14 @@ public final class WriteRouter implements AutoCloseable {
 
     /** Completes once every copy that may serve has every write that was acknowledged before the call. */
     public CompletableFuture<Void> refresh(List<IndexMetadata> indices) {
-        return all(ask(shardsOf(indices), new ShardRequest.Refresh(), MAX_WAIT));
+        return Delivery.all(ask(shardsOf(indices), new ShardRequest.Refresh(), MAX_WAIT));
     }
 
     /** As {@link #refresh}, for just the items' shards. */
     public CompletableFuture<Void> refreshShardsOf(List<Item> items) {
         Map<ShardId, String> names = new LinkedHashMap<>();
         items.forEach(item -> names.put(item.shard(), item.index().name()));
-        return all(ask(names, new ShardRequest.Refresh(), MAX_WAIT));
+        return Delivery.all(ask(names, new ShardRequest.Refresh(), MAX_WAIT));
     }
 
     /**
@@ -112,7 +112,7 @@ public final class WriteRouter implements AutoCloseable {
      * @param maxSegments 0 to merge no more than the merge policy would
      */
     public CompletableFuture<Void> forceMerge(List<IndexMetadata> indices, int maxSegments, boolean onlyDeletes) {
-        return all(ask(shardsOf(indices), new ShardRequest.Merge(maxSegments, onlyDeletes), MAX_MERGE_WAIT));
+        return Delivery.all(ask(shardsOf(indices), new ShardRequest.Merge(maxSegments, onlyDeletes), MAX_MERGE_WAIT));
     }
 
     /** The outcomes are the documents, or one failure. The token names the checkpoint that was searched. */
@@ -128,7 +128,7 @@ public final class WriteRouter implements AutoCloseable {
     public CompletableFuture<Map<ShardId, ShardStats>> stats(List<IndexMetadata> indices) {
         Delivery.Patience patience = Delivery.Patience.from(Duration.ZERO, MAX_STATS_WAIT);
         List<Delivery> deliveries = ask(shardsOf(indices), new ShardRequest.Stats(), patience);
-        return all(deliveries).handle((_, _) -> {
+        return Delivery.all(deliveries).handle((_, _) -> {
             Map<ShardId, ShardStats> stats = new TreeMap<>();
             for (Delivery delivery : deliveries) {
                 if (!delivery.reply().isCompletedExceptionally()
@@ -161,17 +161,13 @@ public final class WriteRouter implements AutoCloseable {
         List<Delivery> deliveries = new ArrayList<>();
         indexNames.forEach((shard, name) -> deliveries.add(new Delivery(name, shard, request, patience)));
         if (inFlight.tryAcquire(cost)) {
-            var _ = all(deliveries).whenComplete((_, _) -> inFlight.release(cost));
+            var _ = Delivery.all(deliveries).whenComplete((_, _) -> inFlight.release(cost));
             courier.deliver(deliveries);
         } else {
             SluiceException refusal = SluiceException.rejected(inFlight.refusal("this node"));
             deliveries.forEach(delivery -> delivery.reply().completeExceptionally(refusal));
         }
         return deliveries;
-    }
-
-    private static CompletableFuture<Void> all(List<Delivery> deliveries) {
-        return CompletableFuture.allOf(deliveries.stream().map(Delivery::reply).toArray(CompletableFuture[]::new));
     }
 
     /** One shard's part of a request. Its steps follow one another, so it needs no lock. */

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -211,6 +212,20 @@ class WriteRouterTest {
         assign("b");
         assertThat(Operations.describe(write.join())).containsExactly("CREATED v1 s0 t1");
         assertThat(link.awaited).containsExactly(0L);
+    }
+
+    @Test
+    void aHeldWriteIsNotResentInOneCallWithASlowerRequest() throws Exception {
+        link.visible = new CompletableFuture<>();
+        CompletableFuture<Void> refresh = router.refresh(List.of(catalog.index()));
+        link.hold();
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        await(() -> !link.records.isEmpty());
+        promote("b");
+        link.visible = new CompletableFuture<>();
+        assign("b");
+        assertThat(write.get(30, TimeUnit.SECONDS)).containsExactly("CREATED v1 s0 t1");
+        assertThat(refresh).isNotDone();
     }
 
     @Test
