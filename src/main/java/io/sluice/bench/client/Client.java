@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Client {
     private static final int CONNECTIONS_PER_ENDPOINT = 256;
-    private static final int WAITING_PER_ENDPOINT = 1_024;
+    private static final int WAITING_PER_ENDPOINT = 8_192;
     private static final int ATTEMPTS = 3;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
