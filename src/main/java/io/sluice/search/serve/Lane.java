@@ -8,6 +8,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -25,11 +26,11 @@ public final class Lane implements AutoCloseable {
     }
 
     private final String name;
-    private final int threads;
-    private final int maxStandIns;
     private final ThreadPoolExecutor executor;
     private final Admission admission;
-    private int standIns;
+
+    /** A job needs one to start, and gives it up when it ends or has run long. */
+    private final Semaphore turns;
 
     /**
      * @param maxStandIns how many long jobs at once may each have another thread take their place, so that a search that turns
@@ -37,12 +38,11 @@ public final class Lane implements AutoCloseable {
      */
     Lane(String name, int threads, int maxStandIns, Duration targetDelay) {
         this.name = name;
-        this.threads = threads;
-        this.maxStandIns = maxStandIns;
+        this.turns = new Semaphore(threads, true);
         this.admission = new Admission(targetDelay, System.nanoTime());
         this.executor = new ThreadPoolExecutor(
-                threads,
-                threads,
+                threads + maxStandIns,
+                threads + maxStandIns,
                 1,
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(CAPACITY),
@@ -80,18 +80,6 @@ public final class Lane implements AutoCloseable {
         return admission.admits(delayNanos(), System.nanoTime());
     }
 
-    private synchronized boolean addStandIn() {
-        if (standIns == maxStandIns) return false;
-        executor.setMaximumPoolSize(threads + ++standIns);
-        executor.setCorePoolSize(threads + standIns);
-        return true;
-    }
-
-    private synchronized void removeStandIn() {
-        executor.setCorePoolSize(threads + --standIns);
-        executor.setMaximumPoolSize(threads + standIns);
-    }
-
     /** Work already queued still runs, so that its views are closed. No thread is interrupted in a read. */
     @Override
     public void close() {
@@ -113,6 +101,7 @@ public final class Lane implements AutoCloseable {
 
         @Override
         public void run() {
+            turns.acquireUninterruptibly();
             startedNanos = System.nanoTime();
             try {
                 beat();
@@ -120,7 +109,7 @@ public final class Lane implements AutoCloseable {
             } catch (IOException | RuntimeException | Error e) {
                 result.completeExceptionally(e);
             } finally {
-                if (replaced) removeStandIn();
+                giveUpTurn();
                 cleanup.run();
             }
         }
@@ -128,8 +117,12 @@ public final class Lane implements AutoCloseable {
         @Override
         public void beat() {
             if (result.isDone()) throw new CancellationException();
-            if (!replaced && maxStandIns > 0 && System.nanoTime() - startedNanos > LONG_JOB_NANOS)
-                replaced = addStandIn();
+            if (System.nanoTime() - startedNanos > LONG_JOB_NANOS) giveUpTurn();
+        }
+
+        private void giveUpTurn() {
+            if (!replaced) turns.release();
+            replaced = true;
         }
     }
 }

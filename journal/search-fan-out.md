@@ -1,0 +1,57 @@
+# Gathering a search
+
+## The problem
+
+At full size two thirds of all shard searches come from the 0.5% of searches that cover the whole catalog. The rest must
+answer within 25 ms while nodes pause, and no answer may be over 10 s old when it leaves. The choices below were reasoned from those
+figures. Only those with numbers beside them were measured.
+
+## One call and one collector for each node
+
+A writer's shards have the same replicas, so choosing for each shard a node that the search already calls turns 400 calls into
+about 75. On that node, the shards of an index feed one Lucene collector, through a `MultiReader` that only renumbers their
+documents. Each shard still scores with its own statistics, but skips what cannot beat the hits before it, and the count limit of
+10,000 is reached once and not once for each shard. A collector for each shard with a shared minimum score would have done this for
+scores, and not for sorts by field.
+
+The cost is that an answer mixes its shards. If one of them turns out too old, the whole answer is dropped and the others are asked
+again.
+
+The random test found a bug here on its first run. Lucene's counting collector asks the weight about the segment that it is handed,
+and it was handed the renumbered one. Counts now scan each shard's own segments.
+
+## Fetching without a context for each search
+
+| Option | Messages for 75 nodes | Documents read for a page of 10 |
+|---|---|---|
+| Fetch with the query | 75 | 750 |
+| A context for each search, freed afterwards | 75, up to 10 fetches, 65 or more to free | 10 |
+| **A hold for each checkpoint** | 75, up to 10 fetches | 10 |
+
+A node keeps a checkpoint open for 3 s after the last search that may come back to it, and the fetch names the checkpoint. All searches
+share that hold, so nothing has to be freed. If the hold has gone, or the node has, the search starts again and fetches with the
+query. A search that would waste no more than 30 reads does that from the start, and so does any that one node answers.
+
+## Carrying the age of a proof
+
+The first plan was to add the whole call's duration to the age that the node reported. That counts the search twice: a 5 s search
+on a proof 1 s old would look 11 s old. So the node reports the age less the time that the call spent with it, and the gatherer
+adds the time since it sent the call. It checks on arrival, where another copy can still be tried, and the HTTP server checks again
+just before it writes.
+
+## Telling a paused node from a long search
+
+Silence on a call proves nothing, since a facet over a large shard is silent too. A call that is 20 ms late therefore sets off a
+ping, which the network thread answers. A node that owes one for 250 ms loses its calls to other copies, outside the 5% budget for
+hedges. Retries after a 429 come out of that budget, so overload grows by 5% at most: the test sends 1,000 searches to busy replicas
+and allows 1,110 calls.
+
+## Shedding
+
+Refusing whenever the queue is 25 ms long would turn each collector pause into failed searches. The queue may stand for a second
+first. It then keeps shedding until a second has passed with no refusal, or each emptying of the queue would buy another second of
+backlog. In a simulated threefold overload the worker stays over 97% busy and no task waits 100 ms after the first five seconds.
+
+A search that runs past 25 ms lets another thread take its turn. The first version resized the thread pool for that. On a machine
+short of CPU many searches pass 25 ms, and each of them then started one thread and ended another: no search thread's CPU time
+showed in a 15 s sample. A fixed pool with a semaphore replaced it.
