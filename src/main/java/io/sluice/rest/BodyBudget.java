@@ -42,8 +42,7 @@ public final class BodyBudget {
             this.weight = weight;
         }
 
-        /** Throws a 413 if a body of this size could never be taken. */
-        void checkSize(long size) {
+        private void checkSize(long size) {
             long max = Math.min(MAX_BODY_BYTES, limitBytes) / weight;
             if (size > max) {
                 throw new SluiceException(
@@ -52,6 +51,15 @@ public final class BodyBudget {
                         "the request body is over this endpoint's limit of " + max
                                 + " bytes, counted after decompression");
             }
+        }
+
+        /**
+         * Throws what {@link #growTo} would now, but takes nothing: a slow client must not hold room for bytes that it has
+         * not sent.
+         */
+        void checkRoom(long size) {
+            growTo(size);
+            release();
         }
 
         /** Raises the share to a body of this size, or throws a 413 or a 429. */

@@ -140,7 +140,7 @@ final class Exchange {
         BodyBudget.Claim claim = services.budget().claim(route.role() == Role.WRITE);
         String length = http.getHeader(HttpHeaders.CONTENT_LENGTH);
         declaredBytes = length == null ? -1 : Long.parseLong(length);
-        claim.checkSize(declaredBytes);
+        if (declaredBytes > BodyBudget.SMALL_BYTES) claim.checkRoom(declaredBytes);
         RequestBody incoming = new RequestBody(claim, http.getHeader(HttpHeaders.CONTENT_ENCODING));
         body = incoming;
         http.handler(chunk -> onChunk(route, incoming, chunk));

@@ -1,6 +1,7 @@
 package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.ValueFormat;
@@ -19,12 +20,17 @@ final class Ranges implements Aggregation {
             @Nullable String key,
             @Nullable JsonNode from,
             @Nullable JsonNode to) {
-        static Range parse(JsonNode definition) {
+        static Range parse(JsonNode definition, boolean dates) {
             JsonOptions options = Options.of("ranges", definition);
-            Range range =
-                    new Range(options.text("key"), Options.scalar(options, "from"), Options.scalar(options, "to"));
+            Range range = new Range(options.text("key"), end(options, "from", dates), end(options, "to", dates));
             options.finish();
             return range;
+        }
+
+        /** A {@code date_range} reads a number in the field's format, so it may be seconds. A {@code range} takes milliseconds. */
+        private static @Nullable JsonNode end(JsonOptions options, String name, boolean dates) {
+            JsonNode end = Options.scalar(options, name);
+            return dates && end != null && end.isNumber() ? new TextNode(String.valueOf(end.longValue())) : end;
         }
     }
 
@@ -41,7 +47,9 @@ final class Ranges implements Aggregation {
         this.type = type;
         this.source = new FieldSource(type, options, type.equals("range") ? "double" : "date");
         this.children = children;
-        this.ranges = options.list("ranges").stream().map(Range::parse).toList();
+        this.ranges = options.list("ranges").stream()
+                .map(range -> Range.parse(range, type.equals("date_range")))
+                .toList();
         this.keyed = options.flag("keyed", false);
         if (ranges.isEmpty())
             throw SluiceException.illegalArgument("No [ranges] specified for the [" + type + "] aggregation");
