@@ -1,18 +1,18 @@
 package io.sluice.blob;
 
-import io.sluice.runtime.Fibers;
-import io.sluice.runtime.ThreadFibers;
-import java.io.IOException;
-import java.net.URI;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.ThreadFibers;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ConditionalWriteCheckTest {
@@ -28,9 +28,14 @@ final class ConditionalWriteCheckTest {
         });
         server.start();
         Fibers fibers = new ThreadFibers();
-        try (S3BlobStore store = new S3BlobStore(S3Settings.unsecured(List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "test"))) {
-            Requests requests = new Bucket(fibers, store, store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
-            assertThatThrownBy(() -> fibers.run(() -> ConditionalWriteCheck.run(requests)).join()).hasMessageContaining("ignores conditional writes").hasMessageContaining(ignored);
+        try (S3BlobStore store = new S3BlobStore(S3Settings.unsecured(
+                List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "test"))) {
+            Requests requests =
+                    new Bucket(fibers, store, store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
+            assertThatThrownBy(() -> fibers.run(() -> ConditionalWriteCheck.run(requests))
+                            .join())
+                    .hasMessageContaining("ignores conditional writes")
+                    .hasMessageContaining(ignored);
         } finally {
             server.stop(0);
         }

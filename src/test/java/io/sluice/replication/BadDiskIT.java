@@ -1,19 +1,18 @@
 package io.sluice.replication;
 
+import static io.sluice.launch.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.launch.TestCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.launch.TestCluster.eventually;
-
-import io.sluice.launch.TestCluster;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A node's disk is only a cache: what is good in it is reused, and what is bad costs nothing but time. */
@@ -68,12 +67,19 @@ final class BadDiskIT {
     /** Writes past the limit fail as they do on a full disk, and this needs no privileges. */
     private void limitFileSize(String node, String bytes) throws Exception {
         String pid = String.valueOf(cluster.launcher().member(node).pid());
-        assertThat(new ProcessBuilder("prlimit", "--pid", pid, "--fsize=" + bytes + ":").inheritIO().start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("prlimit", "--pid", pid, "--fsize=" + bytes + ":")
+                        .inheritIO()
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private List<Path> largeFiles(String node) throws IOException {
-        try (Stream<Path> files = Files.walk(Path.of(cluster.launcher().member(node).dataDir(), "shards"))) {
-            return files.filter(file -> file.toFile().length() > 5_000_000).sorted().toList();
+        try (Stream<Path> files =
+                Files.walk(Path.of(cluster.launcher().member(node).dataDir(), "shards"))) {
+            return files.filter(file -> file.toFile().length() > 5_000_000)
+                    .sorted()
+                    .toList();
         }
     }
 

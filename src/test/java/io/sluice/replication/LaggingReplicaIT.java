@@ -1,15 +1,14 @@
 package io.sluice.replication;
 
+import static io.sluice.launch.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.StoredFile;
+import io.sluice.launch.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.launch.TestCluster.eventually;
-
-import io.sluice.launch.TestCluster;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** L2: a replica falls 200 checkpoints behind in the middle of a fetch, through a merge, cleanups and a failover. */
@@ -28,11 +27,15 @@ final class LaggingReplicaIT {
                 {"clients": ["%s"], "methods": ["GET"], "keyPattern": "/segments/", "bytesPerSecond": 20000}""".formatted(slow));
         shop.writeMegabytes(primary, 12, "true");
         Manifest fetching = shop.manifest();
-        List<String> itsObjects = fetching.files().stream().filter(file -> file.file().length() > 1_000_000).map(StoredFile::key).toList();
+        List<String> itsObjects = fetching.files().stream()
+                .filter(file -> file.file().length() > 1_000_000)
+                .map(StoredFile::key)
+                .toList();
         assertThat(itsObjects).isNotEmpty();
 
         for (int i = 0; i < 200; i++) shop.write(primary, "true");
-        assertThat(shop.manifest().id().number()).isGreaterThanOrEqualTo(fetching.id().number() + 200);
+        assertThat(shop.manifest().id().number())
+                .isGreaterThanOrEqualTo(fetching.id().number() + 200);
         cluster.callOn(fast, "POST", "/shop/_forcemerge?max_num_segments=1", "").ok();
         assertThat(shop.manifest().files()).extracting(StoredFile::key).doesNotContainAnyElementsOf(itsObjects);
         assertThat(shop.search(slow).status()).as("the stale copy refuses").isEqualTo(503);
@@ -48,7 +51,9 @@ final class LaggingReplicaIT {
         shop.awaitCompleteOn(cluster.nodeNames());
         assertThat(cluster.launcher().member(slow).logTail(10_000)).doesNotContain("plans again");
         long needed = fetching.sizeBytes() + shop.manifest().sizeBytes();
-        assertThat(shop.counted(slow, "GET segments", "bytesOut")).as("each segment once").isLessThan(needed * 11 / 10);
+        assertThat(shop.counted(slow, "GET segments", "bytesOut"))
+                .as("each segment once")
+                .isLessThan(needed * 11 / 10);
         eventually(() -> assertThat(shop.keys(Keys.SHARDS)).doesNotContainAnyElementsOf(itsObjects));
     }
 

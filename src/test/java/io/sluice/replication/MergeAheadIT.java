@@ -1,16 +1,15 @@
 package io.sluice.replication;
 
+import static io.sluice.launch.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.format.StoredFile;
+import io.sluice.launch.TestCluster;
 import io.sluice.shard.IndexFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.sluice.launch.TestCluster.eventually;
-
-import io.sluice.launch.TestCluster;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** L1 in small: however long a merged segment takes to travel, refreshes go on and no search is refused. */
@@ -25,14 +24,19 @@ final class MergeAheadIT {
         for (int i = 0; i < 3; i++) shop.writeMegabytes(primary, 3, "true");
 
         cluster.storeFaults("{\"keyPattern\": \"/segments/\", \"methods\": [\"PUT\"], \"hold\": true}");
-        CompletableFuture<JsonNode> merge = CompletableFuture.supplyAsync(() -> cluster.callOn(primary, "POST", "/shop/_forcemerge?max_num_segments=1", "").ok(), Thread::startVirtualThread);
+        CompletableFuture<JsonNode> merge = CompletableFuture.supplyAsync(
+                () -> cluster.callOn(primary, "POST", "/shop/_forcemerge?max_num_segments=1", "")
+                        .ok(),
+                Thread::startVirtualThread);
         eventually(() -> assertThat(cluster.storeStats().path("held")).isNotEmpty());
         assertRefreshesGoOn(shop, primary);
 
         cluster.storeFaults("{\"keyPattern\": \"/segments/\", \"methods\": [\"GET\"], \"outage\": \"refuse\"}");
         String writer = shop.owner().writer();
-        eventually(() -> assertThat(shop.head(writer).entries().getFirst().merges()).isNotEmpty());
-        List<StoredFile> merged = shop.head(writer).entries().getFirst().merges().getFirst();
+        eventually(() ->
+                assertThat(shop.head(writer).entries().getFirst().merges()).isNotEmpty());
+        List<StoredFile> merged =
+                shop.head(writer).entries().getFirst().merges().getFirst();
         assertRefreshesGoOn(shop, primary);
         assertThat(shop.manifest().files()).doesNotContainAnyElementsOf(merged);
         assertThat(merge).isNotDone();
@@ -41,7 +45,8 @@ final class MergeAheadIT {
         merge.join();
         assertThat(shop.manifest().files()).containsAll(merged);
         assertRefreshesGoOn(shop, primary);
-        long mergedBytes = IndexFile.totalLength(merged.stream().map(StoredFile::file).toList());
+        long mergedBytes =
+                IndexFile.totalLength(merged.stream().map(StoredFile::file).toList());
         for (String replica : shop.replicas()) {
             assertThat(shop.counted(replica, "GET segments", "bytesOut")).isBetween(mergedBytes, mergedBytes * 11 / 10);
         }

@@ -1,31 +1,28 @@
 package io.sluice.replication;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
-import java.util.concurrent.ConcurrentHashMap;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.S3Settings;
 import io.sluice.format.Extent;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
+import io.sluice.launch.TestCluster;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
-import io.sluice.launch.TestCluster;
-import java.util.Base64;
 
 /** A one-shard index on a real cluster, and a record of the writes that were acknowledged. */
 final class Shop {
@@ -54,7 +51,8 @@ final class Shop {
     /** Writes one item through that node, and returns the term that took it. */
     long write(String via, String refresh) {
         String id = "item-" + written.getAndIncrement();
-        JsonNode answer = cluster.callOn(via, "PUT", "/shop/_doc/" + id + "?refresh=" + refresh, "{}").ok();
+        JsonNode answer = cluster.callOn(via, "PUT", "/shop/_doc/" + id + "?refresh=" + refresh, "{}")
+                .ok();
         acknowledged.add(id);
         return answer.path("_primary_term").asLong();
     }
@@ -67,19 +65,33 @@ final class Shop {
         while (ids.size() < megabytes * 1_000_000 / FILLER_BYTES) {
             ids.add("item-" + written.getAndIncrement());
             random.nextBytes(noise);
-            body.append("{\"index\":{\"_id\":\"%s\"}}\n{\"filler\":\"%s\"}\n".formatted(ids.getLast(), Base64.getEncoder().encodeToString(noise)));
+            body.append("{\"index\":{\"_id\":\"%s\"}}\n{\"filler\":\"%s\"}\n"
+                    .formatted(ids.getLast(), Base64.getEncoder().encodeToString(noise)));
         }
-        assertThat(cluster.callOn(via, "POST", "/shop/_bulk?refresh=" + refresh, body.toString()).ok().path("errors").asBoolean()).isFalse();
+        assertThat(cluster.callOn(via, "POST", "/shop/_bulk?refresh=" + refresh, body.toString())
+                        .ok()
+                        .path("errors")
+                        .asBoolean())
+                .isFalse();
         acknowledged.addAll(ids);
     }
 
     /** Searches exactly that node's copy. */
     TestCluster.Response search(String node) {
-        return cluster.callOn(node, "GET", "/shop/_search?size=10000&_source=false&checkpoints=true&preference=_shards:0|_only_nodes:" + node, "");
+        return cluster.callOn(
+                node,
+                "GET",
+                "/shop/_search?size=10000&_source=false&checkpoints=true&preference=_shards:0|_only_nodes:" + node,
+                "");
     }
 
     void assertCompleteOn(String node) {
-        assertThat(search(node).ok().path("hits").path("hits").valueStream().map(hit -> hit.path("_id").asText()))
+        assertThat(search(node)
+                        .ok()
+                        .path("hits")
+                        .path("hits")
+                        .valueStream()
+                        .map(hit -> hit.path("_id").asText()))
                 .as("the items on " + node)
                 .containsExactlyInAnyOrderElementsOf(acknowledged);
     }
@@ -90,17 +102,23 @@ final class Shop {
 
     /** Reads the bucket as a client of its own. */
     <T> T bucket(Function<BlobStore, CompletableFuture<T>> request) {
-        try (S3BlobStore store = new S3BlobStore(S3Settings.unsecured(List.of(URI.create(cluster.url("store"))), "test"))) {
+        try (S3BlobStore store =
+                new S3BlobStore(S3Settings.unsecured(List.of(URI.create(cluster.url("store"))), "test"))) {
             return request.apply(store).join();
         }
     }
 
     List<String> keys(String prefix) {
-        return bucket(store -> store.list(prefix, null)).entries().stream().map(BlobStore.Entry::key).toList();
+        return bucket(store -> store.list(prefix, null)).entries().stream()
+                .map(BlobStore.Entry::key)
+                .toList();
     }
 
     Owner owner() {
-        String key = keys(Keys.SHARDS).stream().filter(name -> name.endsWith("/owner")).findFirst().orElseThrow();
+        String key = keys(Keys.SHARDS).stream()
+                .filter(name -> name.endsWith("/owner"))
+                .findFirst()
+                .orElseThrow();
         return Owner.decode(bucket(store -> store.get(key)).bytes());
     }
 
@@ -111,11 +129,18 @@ final class Shop {
     /** The manifest of the latest published checkpoint. */
     Manifest manifest() {
         Extent extent = head(owner().writer()).entries().getFirst().checkpoint().manifest();
-        return Manifest.decode(Arrays.copyOfRange(bucket(store -> store.get(extent.key())).bytes(), (int) extent.offset(), (int) extent.end()));
+        return Manifest.decode(Arrays.copyOfRange(
+                bucket(store -> store.get(extent.key())).bytes(), (int) extent.offset(), (int) extent.end()));
     }
 
     /** One of the store's counters for a node, such as "GET segments" and "bytesOut". */
     long counted(String node, String kind, String counter) {
-        return cluster.storeStats().path("clients").path(node).path("kinds").path(kind).path(counter).asLong();
+        return cluster.storeStats()
+                .path("clients")
+                .path(node)
+                .path("kinds")
+                .path(kind)
+                .path(counter)
+                .asLong();
     }
 }

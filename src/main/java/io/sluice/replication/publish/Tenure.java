@@ -129,7 +129,7 @@ public final class Tenure {
 
     private void publishChanges(Primary primary) {
         capturedAt = node.now();
-        publishingSince = capturedAt;
+        publishingSince = writer.awakeMillis();
         writer.publisher().expect(this);
         // Taken first: a record appended from here on makes a new mark, whether or not the capture has it.
         capturedFrom = writer.log().takeMark(shard);
@@ -142,9 +142,9 @@ public final class Tenure {
         publishingSince = NOT_PUBLISHING;
     }
 
-    /** For how long a checkpoint has been on its way. Any thread may call it. */
+    /** For how long a checkpoint has been on its way. A pause does not count: a primary that wakes should find its seal and pass writes on, not refuse them. Any thread may call it. */
     long publishingMillis() {
-        return Math.max(0, node.now() - publishingSince);
+        return Math.max(0, writer.awakeMillis() - publishingSince);
     }
 
     void awaitVisible(long seqNo, boolean publishNow) {
