@@ -42,7 +42,8 @@ below one that it has accepted (`ZooKeeperServer.processConnectRequest` and `Lea
 happen after a wipe or an old disk. Since every entry belongs to a live session, a member simply starts empty every time,
 restarts empty when it has had no quorum for ten seconds, and a node replaces its session when its entries are missing. The
 rare cases thus take the same path as an ordinary restart. The cost is a new election after each restart of a lone
-coordinator, during which the old controller works on.
+coordinator, during which the old controller works on. In a drill that paused one member while the other two restarted empty,
+the third stayed out of the quorum after it woke, and followed again 14 s later, once it had restarted itself.
 
 ## Failure detection does not use ZooKeeper's sessions
 
@@ -54,5 +55,6 @@ while it hears a majority. Two controllers would be safe, but they would take sh
 ## What still grows with the cluster
 
 Goals and steps are computed only for groups and shards that changed, and only changes are sent. Two things are still linear:
-copying the immutable layout, and recomputing the request shares. They are why a failover costs about 2.5 times as much
-planning at 1,000 nodes and 4,000 shards as at 300 and 400. At a few milliseconds it did not seem worth a persistent map.
+copying the immutable layout, and recomputing the request shares. They are likely why a failover and return costs 17 ms of
+planning at 1,000 nodes and 4,000 shards, against 7 ms at 300 and 400; this was not profiled. At that price it did not seem
+worth a persistent map.
