@@ -125,6 +125,7 @@ class AnswerShapeTest {
             {'aggs':{'a':{'avg':{'field':'brand'}}}} | not supported for aggregation [avg]
             {'aggs':{'a':{'terms':{'field':'brand','order':{'b':'asc'}}}}} | order path [b]
             {'aggs':{'a':{'histogram':{'field':'price','interval':0.0001}}}} | too_many_buckets_exception
+            {'aggs':{'a':{'terms':{'field':'brand','include':'((a{999}){999}){999}'}}}} | repetitions
             {'pit':{'id':'!'}} | invalid point in time id
             """)
     void whatIsWrongOrUnsupportedIsNamed(String body, String words) {

@@ -153,6 +153,24 @@ class FanOutTest {
     }
 
     @Test
+    void anOldCatalogRefusesUnlessAnOlderViewIsAskedFor() {
+        RestResponse ready = client.send("search", "", "").join();
+        client.catalog.ageMillis = 31_000;
+        assertThatThrownBy(ready.lastCheck()::run).hasMessageContaining("catalog");
+        assertFails(client.request("search", "", ""), 503, "catalog");
+        assertThat(SearchRig.ids(client.search("max_staleness=5m", ""))).hasSize(4);
+    }
+
+    @Test
+    void aNodeWithAnOlderMappingReadsTheNewOneFirst() {
+        rig.node("p").catalog.holdBack();
+        rig.catalog.replaceMappings(
+                SearchRig.MAPPINGS.replace("\"title\"", "\"added\": {\"type\": \"long\"}, \"title\""));
+        assertThat(SearchRig.ids(client.search("preference=_primary", "{'sort':'added'}")))
+                .hasSize(4);
+    }
+
+    @Test
     void searchesGoAroundAPausedNodeAndReturnToIt() {
         String chosen = nodesAnswering(client, "shopper-7").getFirst();
         CompletableFuture<Void> woken = new CompletableFuture<>();

@@ -36,6 +36,7 @@ import java.util.stream.Collectors;
 /** One node's real search side, on a network and copies that a test controls. */
 final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseable {
     final String name;
+    final LaggingCatalog catalog;
     final SimpleMeterRegistry meters = new SimpleMeterRegistry();
 
     /** The names of the actions that other nodes have called on it. */
@@ -58,8 +59,9 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
     RigNode(String name, SearchRig rig) {
         this.name = name;
         this.rig = rig;
-        this.service = new SearchService(this, this, this, rig.catalog, new Schemas(rig.catalog), meters);
-        this.routes = new SearchEndpoints(service, new IndexResolver(rig.catalog)).routes();
+        this.catalog = new LaggingCatalog(rig.catalog);
+        this.service = new SearchService(this, this, this, catalog, new Schemas(catalog), meters);
+        this.routes = new SearchEndpoints(service, new IndexResolver(catalog)).routes();
     }
 
     /** The parameters are written as in a URL, without escapes. Single quotes in the body stand for double ones. */

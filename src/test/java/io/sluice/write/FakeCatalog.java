@@ -29,7 +29,7 @@ public final class FakeCatalog implements CatalogService {
         return Objects.requireNonNull(current.byUuid("u1"));
     }
 
-    void replaceMappings(String mappings) {
+    public void replaceMappings(String mappings) {
         current = current.with(index().withMappings(parse(mappings)));
     }
 

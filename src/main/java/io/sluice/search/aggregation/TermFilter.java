@@ -14,6 +14,7 @@ import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code include} or {@code exclude} of a terms aggregation: a list, a regular expression or a partition. */
 @FunctionalInterface
@@ -57,14 +58,28 @@ interface TermFilter {
         };
     }
 
+    /** Lucene copies a repeated part before any of its own limits applies, so nested counts could fill the heap. */
+    private static double unrolledLength(@Nullable RegExp part) {
+        if (part == null) return 0;
+        double once =
+                Math.max(part.s == null ? 1 : part.s.length(), unrolledLength(part.exp1) + unrolledLength(part.exp2));
+        boolean counted = part.kind == RegExp.Kind.REGEXP_REPEAT_MIN || part.kind == RegExp.Kind.REGEXP_REPEAT_MINMAX;
+        return counted ? once * Math.max(1, Math.max(part.min + 1.0, part.max)) : once;
+    }
+
     private static TermFilter pattern(String name, String pattern) {
         if (pattern.length() > MAX_PATTERN_LENGTH)
             throw SluiceException.illegalArgument(
                     "the [" + name + "] pattern is longer than " + MAX_PATTERN_LENGTH + " characters");
         CharacterRunAutomaton automaton;
         try {
-            automaton = new CharacterRunAutomaton(Operations.determinize(
-                    new RegExp(pattern).toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+            RegExp parsed = new RegExp(pattern);
+            if (unrolledLength(parsed) > MAX_PATTERN_LENGTH) {
+                throw new IllegalArgumentException(
+                        "with its repetitions written out it is longer than " + MAX_PATTERN_LENGTH + " characters");
+            }
+            automaton = new CharacterRunAutomaton(
+                    Operations.determinize(parsed.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
         } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
             throw SluiceException.illegalArgument("the [" + name + "] pattern is not usable: " + e.getMessage());
         }

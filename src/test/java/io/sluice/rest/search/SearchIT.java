@@ -69,6 +69,23 @@ class SearchIT {
     }
 
     @Test
+    void indicesWithWholeAndFractionalPricesSortAndGroupTogether() {
+        post("node-1", "/mixed-whole/_doc/ten?refresh=true", "{'price':10}").ok();
+        post("node-1", "/mixed-fractional/_doc/less?refresh=true", "{'price':9.5}")
+                .ok();
+        post("node-1", "/mixed-fractional/_doc/same?refresh=true", "{'price':10.0}")
+                .ok();
+        JsonNode answer = post(
+                        "node-2",
+                        "/mixed-*/_search",
+                        "{'sort':['price','_id'],'aggs':{'prices':{'terms':{'field':'price'}}}}")
+                .ok();
+        assertThat(answer.findValuesAsText("_id")).containsExactly("less", "same", "ten");
+        assertThat(answer.findValuesAsText("key")).containsExactly("10.0", "9.5");
+        assertThat(answer.findValuesAsText("doc_count")).containsExactly("2", "1");
+    }
+
+    @Test
     void aSellerSeesTheirOwnEditOnEveryCopy() {
         load("edits");
         for (String node : CLUSTER.nodeNames()) {
