@@ -25,6 +25,7 @@ final class QueryString extends QueryParser {
     private final MatchType type;
     private final float tieBreaker;
     private final Fuzziness fuzziness;
+    private final boolean analyzePrefixes;
     private final @Nullable String timeZone;
 
     private QueryString(QueryScope scope, JsonOptions options) {
@@ -45,7 +46,7 @@ final class QueryString extends QueryParser {
         setDefaultOperator(matcher.operator() == BooleanClause.Occur.MUST ? Operator.AND : Operator.OR);
         setPhraseSlop(options.integer("phrase_slop", 0, 0, Integer.MAX_VALUE));
         setAllowLeadingWildcard(options.flag("allow_leading_wildcard", true));
-        options.onlyDefault("analyze_wildcard", "false");
+        analyzePrefixes = options.flag("analyze_wildcard", false);
     }
 
     static Query compile(QueryScope scope, JsonOptions options) {
@@ -74,7 +75,7 @@ final class QueryString extends QueryParser {
         return text;
     }
 
-    /** Lucene's rewriting slows down steeply with depth, and a string can nest without parentheses. */
+    /** Lucene recurses into a query, and a string can nest one without parentheses. */
     static Query requireShallow(Query query, int depth) {
         if (depth > QueryCompiler.MAX_DEPTH) throw QueryCompiler.tooDeep();
         if (query instanceof BoostQuery boosted) requireShallow(boosted.getQuery(), depth);
@@ -135,7 +136,7 @@ final class QueryString extends QueryParser {
 
     @Override
     protected Query getPrefixQuery(@Nullable String name, String text) {
-        return matcher.each(fields(name), tieBreaker, field -> Patterns.prefix(field, matcher.normalize(field, text)));
+        return matcher.prefix(fields(name), tieBreaker, text, analyzePrefixes);
     }
 
     @Override

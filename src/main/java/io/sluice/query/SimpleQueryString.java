@@ -12,9 +12,11 @@ final class SimpleQueryString extends SimpleQueryParser {
     private final TextMatcher matcher;
     private final FieldWeights fields;
     private final Fuzziness fuzziness;
+    private final boolean analyzePrefixes;
 
-    private SimpleQueryString(TextMatcher matcher, FieldWeights fields, Fuzziness fuzziness, int flags) {
-        super(matcher.analyzer(), Map.of(), flags);
+    private SimpleQueryString(TextMatcher matcher, FieldWeights fields, Fuzziness fuzziness, JsonOptions options) {
+        super(matcher.analyzer(), Map.of(), flags(options));
+        analyzePrefixes = options.flag("analyze_wildcard", false);
         this.matcher = matcher;
         this.fields = fields;
         this.fuzziness = fuzziness;
@@ -28,8 +30,8 @@ final class SimpleQueryString extends SimpleQueryParser {
                 Fuzziness.read(options, "fuzzy_prefix_length", "fuzzy_max_expansions", "fuzzy_transpositions");
         TextMatcher matcher = TextMatcher.read(
                 scope, options, "default_operator", fields.everything(), null, fuzziness.maxExpansions());
-        options.onlyDefault("analyze_wildcard", "false");
-        Query query = new SimpleQueryString(matcher, fields, fuzziness, flags(options)).parse(text);
+
+        Query query = new SimpleQueryString(matcher, fields, fuzziness, options).parse(text);
         return MinimumShouldMatch.apply(QueryString.requireShallow(query, 0), options.text("minimum_should_match"));
     }
 
@@ -51,7 +53,7 @@ final class SimpleQueryString extends SimpleQueryParser {
 
     @Override
     protected Query newPrefixQuery(String text) {
-        return matcher.each(fields, 1, field -> Patterns.prefix(field, matcher.normalize(field, text)));
+        return matcher.prefix(fields, 1, text, analyzePrefixes);
     }
 
     private static int flags(JsonOptions options) {

@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The queries that look for values as they are given, with no analysis. */
 record TermQueries(QueryScope scope) {
+    /** These differ only for fields whose values are ranges, and there are none. */
+    private enum Relation {
+        INTERSECTS,
+        WITHIN,
+        CONTAINS
+    }
+
     Query term(String name, JsonOptions options) {
         String value = options.requireText("value");
         boolean ignoreCase = options.flag("case_insensitive", false);
@@ -55,7 +62,7 @@ record TermQueries(QueryScope scope) {
                 includeTo,
                 options.text("format"),
                 options.text("time_zone"));
-        options.onlyDefault("relation", "intersects");
+        options.choice("relation", Relation.INTERSECTS);
         if (bounds.from() == null && bounds.to() == null) return exists(name);
         return on(name, field -> field.rangeQuery(bounds, scope::now));
     }

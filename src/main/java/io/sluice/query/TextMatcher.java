@@ -95,6 +95,15 @@ record TextMatcher(
         return Queries.best(queries, tieBreaker);
     }
 
+    /** If analyzed, the text may become several words, of which the last is the prefix. */
+    Query prefix(FieldWeights fields, float tieBreaker, String text, boolean analyzed) {
+        return each(fields, tieBreaker, field -> {
+            if (!analyzed || !field.type().equals("text")) return Patterns.prefix(field, normalize(field, text));
+            var builder = new FieldQueryBuilder(this, field, analyzer(field, false), Map.of(field, 1f), 0);
+            return Objects.requireNonNullElse(builder.build(MatchType.BOOL_PREFIX, text, 0), MatchNoDocsQuery.INSTANCE);
+        });
+    }
+
     /** Part of a word with its case and accents changed as the field's analyzer would. */
     String normalize(MappedField field, String text) {
         return analyzer(field, false).normalize(field.name(), text).utf8ToString();

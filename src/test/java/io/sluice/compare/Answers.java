@@ -21,9 +21,11 @@ final class Answers {
             "_seq_no",
             "_primary_term",
             "terminated_early",
-            // Differences that the docs list. OpenSearch also adds an empty meta to some aggregations.
+            // Sluice has no _ignored. OpenSearch adds an empty meta to some aggregations, and forced_refresh to a
+            // bulk's noops.
             "_ignored",
-            "meta");
+            "meta",
+            "forced_refresh");
 
     private static final double TOLERANCE = 1e-5;
 

@@ -71,8 +71,8 @@ public final class Comparison {
         ObjectNode settings =
                 catalog.settings().put("number_of_shards", dice.between(1, 3)).put("number_of_replicas", 0);
         Reply created = compare("PUT", "", object("settings", settings, "mappings", catalog.mappings()));
-        if (created.status() != 200)
-            throw new IllegalStateException("could not create " + index + ": " + created.body());
+        if (created.status() != 200 || !differences.isEmpty())
+            throw new IllegalStateException("could not create " + index + " in both: " + created.body() + differences);
         try {
             var searches = new RandomSearches(dice);
             bulk(IntStream.range(0, DOCUMENTS)
@@ -118,35 +118,24 @@ public final class Comparison {
         compare("POST", "/_bulk?refresh=true", String.join("\n", operations) + "\n");
     }
 
-    /** The first page, and the one after each engine's own last hit. */
+    /** The first page and the next. OpenSearch 3.5 gets to it by offset, as its search_after loses documents that lack a key. */
     private void pages(ObjectNode search) throws Exception {
-        Reply ours = send(sluice, "POST", SEARCH, search);
-        Reply theirs = send(openSearch, "POST", SEARCH, search);
-        if (!agree("POST", SEARCH, search, ours, theirs)
-                || !ours.body().at("/hits/hits").has(0)
-                || search.has("collapse")) return;
-        agree(
-                "POST",
-                SEARCH,
-                after(search, ours),
-                send(sluice, "POST", SEARCH, after(search, ours)),
-                send(openSearch, "POST", SEARCH, after(search, theirs)));
-    }
-
-    private static ObjectNode after(ObjectNode search, Reply page) {
-        JsonNode hits = page.body().at("/hits/hits");
-        return search.deepCopy()
+        JsonNode hits = compare("POST", SEARCH, search).body().at("/hits/hits");
+        if (hits.isEmpty() || search.has("collapse")) return;
+        ObjectNode after = search.deepCopy()
                 .put("from", 0)
                 .set("search_after", hits.get(hits.size() - 1).get("sort"));
+        ObjectNode skipping = search.deepCopy().put("from", search.path("from").asInt() + hits.size());
+        judge("POST", SEARCH, after, send(sluice, "POST", SEARCH, after), send(openSearch, "POST", SEARCH, skipping));
     }
 
     private Reply compare(String method, String path, Object body) throws Exception {
         Reply ours = send(sluice, method, path, body);
-        agree(method, path, body, ours, send(openSearch, method, path, body));
+        judge(method, path, body, ours, send(openSearch, method, path, body));
         return ours;
     }
 
-    private boolean agree(String method, String path, Object body, Reply ours, Reply theirs) {
+    private void judge(String method, String path, Object body, Reply ours, Reply theirs) {
         requests++;
         Optional<String> difference;
         if (ours.status() != theirs.status()) {
@@ -159,7 +148,6 @@ public final class Comparison {
             difference = Answers.difference("", ours.body(), theirs.body());
         }
         difference.ifPresent(text -> differences.add(method + " " + index + path + "\n  " + text + "\n  " + body));
-        return difference.isEmpty();
     }
 
     private static String cause(Reply reply) {

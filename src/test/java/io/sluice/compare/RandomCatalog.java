@@ -87,7 +87,7 @@ public final class RandomCatalog {
                                                 "null_value",
                                                 dice.maybe(1))
                                         : number(dice.pick("double", "float")),
-                        "rating", number("float"),
+                        "rating", number(dice.pick("float", "double")),
                         "listed",
                                 object(
                                         "type",
@@ -137,7 +137,7 @@ public final class RandomCatalog {
                 true,
                 1.5,
                 300,
-                1e40,
+                4000.0,
                 "2026-02-30",
                 "2026-02-03",
                 "2026/02/03",

@@ -177,6 +177,8 @@ public final class RandomQueries {
                                 fields,
                                 "default_operator",
                                 operator,
+                                "analyze_wildcard",
+                                dice.maybe(true),
                                 "query",
                                 expression(" ", " + ", " | ", " -")));
             default ->
@@ -187,6 +189,8 @@ public final class RandomQueries {
                                 fields,
                                 "default_operator",
                                 operator,
+                                "analyze_wildcard",
+                                dice.maybe(true),
                                 "query",
                                 expression(" ", " AND ", " OR ", " NOT ", " +", " title:")
                                         + dice.pick(

@@ -8,7 +8,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Random search bodies whose answers have no ties, so that two right engines must agree. */
+/**
+ * Random search bodies whose answers have no ties, so that two right engines must agree. They leave out two things that
+ * OpenSearch 3.5 gets wrong: a sort by a scaled float, which the price may be, and a nested min of an unmapped field.
+ */
 final class RandomSearches {
     private static final int ALL = 1000;
 
@@ -27,7 +30,11 @@ final class RandomSearches {
 
     /** A page in an order that does not depend on scores. */
     ObjectNode sorted() {
-        List<Object> keys = new ArrayList<>(dice.some(0, 2, this::sortKey));
+        List<Object> keys = new ArrayList<>(dice.some(0, 2, () -> dice.among(SORTABLE)).stream()
+                .distinct()
+                .filter(field -> !field.equals("price"))
+                .map(this::sortKey)
+                .toList());
         keys.add(object("n", dice.pick("asc", "desc")));
         return object(
                 "query",
@@ -61,8 +68,7 @@ final class RandomSearches {
         return dice.oneIn(2) ? null : queries.termLevel();
     }
 
-    private ObjectNode sortKey() {
-        String field = dice.among(SORTABLE);
+    private ObjectNode sortKey(String field) {
         Object missing = NUMBERS.contains(field) ? dice.maybe("_first", 3) : dice.maybe("_first", "_last");
         return object(
                 field, object("order", dice.pick("asc", "desc"), "missing", missing, "mode", dice.maybe("min", "max")));
@@ -73,8 +79,7 @@ final class RandomSearches {
         String any = dice.among(SORTABLE);
         if (depth == 0 || dice.oneIn(4)) {
             if (dice.oneIn(4)) return object(dice.pick("value_count", "cardinality"), object("field", any));
-            if (dice.oneIn(5))
-                return object(dice.pick("min", "max"), object("field", dice.pick("listed", "active", "unmapped")));
+            if (dice.oneIn(5)) return object(dice.pick("min", "max"), object("field", dice.pick("listed", "active")));
             return object(
                     dice.pick("min", "max", "sum", "avg", "stats"), object("field", number, "missing", dice.maybe(2)));
         }

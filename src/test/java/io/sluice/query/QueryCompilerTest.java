@@ -62,6 +62,7 @@ class QueryCompilerTest {
             {'bool': {'must_not': {'term': {'active': true}}}}                              ; d1 d2
             {'bool': {'filter': {'function_score': {'field_value_factor': {'field': 'stock'}, 'min_score': 2}}}} ; d1 d2
             {'simple_query_string': {'query': 'sho* + -blue', 'fields': ['title']}}         ; d0
+            {'query_string': {'query': 'title:blue-sh*', 'analyze_wildcard': true, 'default_operator': 'and'}} ; d1
             {'query_string': {'query': 'RED AND stock:>2 -brand:n*'}}                       ; d2
             """)
     void matches(String query, String ids) throws IOException {

@@ -1,0 +1,55 @@
+# Mappings and queries: one encoding, and OpenSearch as the judge
+
+An application should work after changing a URL, so matches, scores and errors have to be OpenSearch's. Its documentation does
+not fix scores, so we read its source at tag 3.5.0 and then compared answers with a running 3.5.0.
+
+## Every number is a long
+
+OpenSearch has 4-byte points for integers and floats and 8-byte points for the rest, and a range query, sort and comparator for
+each. We keep every number and date as one order-preserving long, in both its points and its doc values. A float is kept as the
+double that equals it. So there is one range query and one sort, and Lucene's sort skipping works for all of them. The cost is wider
+points for small types, which we did not measure, and one visible difference: a missing integer sorts as a long's extreme, not an int's.
+
+## Merge the JSON, then compare the results
+
+A mapping change could be merged field by field, with a merge rule in each type. We lay the new JSON over the old, compile it as if
+it were new, and compare each field's canonical parameters before and after. Creating an index, changing a mapping and adding a
+dynamic field are then one path, and a parameter is fixed unless it is listed as updatable.
+
+## The parser decides, not the index writer
+
+A write is logged and acknowledged on the parser's word, so the parser refuses what the writer would. Analyzing every text twice
+would be the sure way, but indexing is the expensive part:
+
+| Standard listings of 2 KB, one thread, AMD EPYC with a load average near 40 on 32 cores | CPU for each |
+|---|---|
+| Parse to Lucene fields | 9 to 16 µs |
+| Parse and `addDocument` | 150 to 235 µs |
+| Compile a `bool` of a `multi_match` and two filters | 7 to 11 µs |
+
+So only a text of over 1,024 characters whose analyzer does not cut long words gets a trial run. Offsets, which legal filter chains
+can make go backward, are cleared, since nothing reads them.
+
+## What the comparison found
+
+| Finding | Outcome |
+|---|---|
+| A count over several shards on one node asked one shard's weight about another's segment | Fixed. It had thrown, and could have miscounted |
+| `lte` of a date with an hour but no minutes did not round up. We had guessed that strict parsing leaves the minutes unset | Fixed |
+| A phrase with a synonym of several words scored lower as Lucene's union of phrases | It is now a span query |
+| A lone function under `score_mode: avg` had its weight divided out | Fixed |
+| An empty string in a number field did not take `null_value` | Fixed |
+| `[1, "b"]` in a new field got another error type; `[1, 1.5]` would have been truncated | Both are refused, as in OpenSearch |
+
+It also found answers where OpenSearch 3.5.0 is wrong, which we do not copy. The generator leaves these out:
+
+- A sort by a `scaled_float` skipped the largest values, or failed with a 500.
+- A nested `min` on an unmapped field emptied the buckets around it.
+- `search_after` failed on a null keyword, and gave other pages than `from` did when documents lacked the key. Our second page is
+  compared with its page by offset.
+
+Two differences still show up now and then. OpenSearch's total for `exists` on a text field leaves out documents that hold only stop words,
+although it lists them as hits. And about one scored query in 7,000, with fuzzy terms or a phrase over n-grams, gets another score;
+the two run Lucene 10.6 and 10.3, and we have not found the cause.
+
+The last run, seeds 100 to 149, sent 15,175 requests. Both refused 255, and 3 answers differed: two such totals and one such score.
