@@ -13,6 +13,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <sim.log>off</sim.log>
     <lucene.version>10.6.0</lucene.version>
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
       --add-modules jdk.incubator.vector --add-exports java.base/jdk.internal.vm=ALL-UNNAMED</test.jvm.options>
@@ -258,6 +259,11 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <systemPropertyVariables>
+            <!-- Simulated faults would fill the output. Set sim.log to info when replaying a seed. -->
+            <org.slf4j.simpleLogger.log.io.sluice.replication>${sim.log}</org.slf4j.simpleLogger.log.io.sluice.replication>
+            <org.slf4j.simpleLogger.log.io.sluice.blob.Sender>${sim.log}</org.slf4j.simpleLogger.log.io.sluice.blob.Sender>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <!-- Tests named *IT start real processes from the packaged jar. -->
