@@ -38,6 +38,7 @@ can make go backward, are cleared, since nothing reads them.
 | `lte` of a date with an hour but no minutes did not round up. We had guessed that strict parsing leaves the minutes unset | Fixed |
 | A phrase with a synonym of several words scored lower as Lucene's union of phrases | It is now a span query |
 | A lone function under `score_mode: avg` had its weight divided out | Fixed |
+| A search for the top hit of a phrase over n-grams skipped the best match. OpenSearch does too, when it skips | Such phrases now score every match |
 | An empty string in a number field did not take `null_value` | Fixed |
 | `[1, "b"]` in a new field got another error type; `[1, 1.5]` would have been truncated | Both are refused, as in OpenSearch |
 
@@ -49,7 +50,7 @@ It also found answers where OpenSearch 3.5.0 is wrong, which we do not copy. The
   compared with its page by offset.
 
 Two differences still show up now and then. OpenSearch's total for `exists` on a text field leaves out documents that hold only stop words,
-although it lists them as hits. And about one scored query in 7,000, with fuzzy terms or a phrase over n-grams, gets another score;
+although it lists them as hits. And one `match` with overlapping fuzzy terms, in a separate run of 7,500 queries, got another score;
 the two run Lucene 10.6 and 10.3, and we have not found the cause.
 
-The last run, seeds 100 to 149, sent 15,175 requests. Both refused 255, and 3 answers differed: two such totals and one such score.
+The last run, seeds 100 to 149, sent 15,175 requests. Both refused 255, and 2 answers differed, both such totals.

@@ -90,7 +90,8 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     @Override
     protected Query analyzeMultiPhrase(String name, TokenStream stream, int slop) throws IOException {
-        return phrases(other -> super.analyzeMultiPhrase(other, stream, slop));
+        Query phrase = phrases(other -> super.analyzeMultiPhrase(other, stream, slop));
+        return phraseExpansions > 0 ? phrase : Queries.scoringEveryMatch(phrase);
     }
 
     @Override

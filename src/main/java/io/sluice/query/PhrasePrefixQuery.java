@@ -72,7 +72,8 @@ final class PhrasePrefixQuery extends Query {
         if (expansions.isEmpty()) return MatchNoDocsQuery.INSTANCE;
         var expanded = new MultiPhraseQuery.Builder().setSlop(phrase.getSlop());
         for (int i = 0; i < last; i++) expanded.add(words[i], positions[i]);
-        return expanded.add(expansions.toArray(Term[]::new), positions[last]).build();
+        return Queries.scoringEveryMatch(
+                expanded.add(expansions.toArray(Term[]::new), positions[last]).build());
     }
 
     private void expand(Term prefix, TermsEnum terms, NavigableSet<Term> expansions) throws IOException {

@@ -35,6 +35,12 @@ final class Queries {
         return queries.size() == 1 ? queries.getFirst() : new DisjunctionMaxQuery(queries, tieBreaker);
     }
 
+    /** Lucene can skip the best match of a phrase with several terms at one position, so such a phrase must not skip. */
+    static Query scoringEveryMatch(Query query) {
+        return new FunctionScoreQuery(
+                query, new Scoring(List.of(), Scoring.Fold.FIRST, Scoring.Blend.MULTIPLY, Float.MAX_VALUE), 0);
+    }
+
     static Query any(List<Query> queries) {
         var any = new BooleanQuery.Builder();
         for (Query query : queries) any.add(query, BooleanClause.Occur.SHOULD);

@@ -21,6 +21,7 @@ import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.apache.lucene.store.ByteBuffersDirectory;
 
 /** A plain Lucene index of parsed documents, in several segments. Their ids are d0, d1 and so on. */
@@ -57,6 +58,12 @@ final class MemoryIndex {
 
     int count(JsonNode query) throws IOException {
         return searcher.count(compile(query));
+    }
+
+    /** The best score, found by skipping whatever seems unable to beat it; 0 if nothing matches. */
+    float bestScore(JsonNode query) throws IOException {
+        ScoreDoc[] best = searcher.search(compile(query), new TopScoreDocCollectorManager(1, 0)).scoreDocs;
+        return best.length == 0 ? 0 : best[0].score;
     }
 
     /** Scores by id, best first. */

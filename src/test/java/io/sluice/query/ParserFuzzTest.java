@@ -2,6 +2,7 @@ package io.sluice.query;
 
 import static io.sluice.compare.Dice.object;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -97,7 +98,10 @@ class ParserFuzzTest {
                 assertThat(index.compile(query))
                         .isEqualTo(index.compile(query))
                         .hasSameHashCodeAs(index.compile(query));
-                assertThat(index.search(query)).hasSize(index.count(query));
+                Map<String, Float> scores = index.search(query);
+                assertThat(scores).hasSize(index.count(query));
+                assertThat(index.bestScore(query))
+                        .isCloseTo(scores.values().stream().findFirst().orElse(0f), within(1e-3f));
             });
             ObjectNode damaged = damage(dice, query);
             worksOrIsRefused(damaged, () -> index.search(damaged));
