@@ -6,6 +6,7 @@ import io.sluice.common.Wildcards;
 import io.sluice.rest.TimeValues;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,9 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting("replication.type", "SEGMENT", false, only("SEGMENT")),
             new Setting("translog.durability", "request", true, only("request")),
             new Setting("auto_expand_replicas", "false", true, only("false")),
-            new Setting("codec", "default", false, only("default")));
+            new Setting("codec", "default", false, only("default")),
+            // This chooses among OpenSearch's ways to run a search, and changes no answer.
+            new Setting("search.concurrent_segment_search.mode", null, true, only("auto", "all", "none")));
 
     static Setting named(String name) {
         return ALL.stream()
@@ -66,10 +69,12 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
         };
     }
 
-    private static BiConsumer<String, JsonNode> only(String supported) {
+    private static BiConsumer<String, JsonNode> only(String... supported) {
         return (name, value) -> {
             String text = Bodies.scalar(value, name);
-            if (!text.equalsIgnoreCase(supported)) throw badValue(name, text, "supports only [" + supported + "]");
+            if (Stream.of(supported).noneMatch(text::equalsIgnoreCase)) {
+                throw badValue(name, text, "supports only " + List.of(supported));
+            }
         };
     }
 
