@@ -93,7 +93,7 @@ public final class Meter {
                 Json.object().put("second", second).put("time", Instant.now().toString());
         timings.forEach((timing, series) -> {
             Histogram histogram = series.second.getIntervalHistogram();
-            if (histogram.getTotalCount() > 0) row.set(timing.key() + "_ms", Report.summary(histogram));
+            if (histogram.getTotalCount() > 0) Timelines.put(row, timing, histogram);
         });
         new TreeMap<>(secondCounts).forEach((key, count) -> row.put(key, count.sumThenReset()));
         return row;

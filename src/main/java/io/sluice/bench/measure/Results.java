@@ -73,8 +73,7 @@ public record Results(
                         .readValue(bytes);
                 NavigableMap<String, Histogram> histograms = new TreeMap<>();
                 for (var entry : stored.histograms.entrySet()) {
-                    ByteBuffer compressed = ByteBuffer.wrap(Base64.getDecoder().decode(entry.getValue()));
-                    histograms.put(entry.getKey(), Histogram.decodeFromCompressedByteBuffer(compressed, 0));
+                    histograms.put(entry.getKey(), decode(entry.getValue()));
                 }
                 return new OfPart(
                         stored.part,
@@ -162,7 +161,12 @@ public record Results(
         return Duration.ofNanos(1_000 * histogram.getValueAtPercentile(99));
     }
 
-    private static String encode(Histogram histogram) {
+    static Histogram decode(String encoded) throws DataFormatException {
+        return Histogram.decodeFromCompressedByteBuffer(
+                ByteBuffer.wrap(Base64.getDecoder().decode(encoded)), 0);
+    }
+
+    static String encode(Histogram histogram) {
         ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
         int length = histogram.encodeIntoCompressedByteBuffer(buffer);
         return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
