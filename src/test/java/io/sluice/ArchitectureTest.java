@@ -26,7 +26,7 @@ final class ArchitectureTest {
             entry("common", ""),
             entry("runtime", ""),
             entry("security", ""),
-            entry("metrics", ""),
+            entry("metrics", "blob catalog cluster format replication"),
             entry("shard", ""),
             entry("transport", "security"),
             entry("blob", "runtime security"),
@@ -43,6 +43,7 @@ final class ArchitectureTest {
             entry("rest", "catalog cluster index mapping metrics query runtime search security shard transport write"),
             entry("store", "blob security"),
             entry("launch", "security"),
+            entry("tool", "bench blob catalog format launch security shard"),
             entry("bench", "blob launch security write"),
             // The checker must not share a mistake with what it checks.
             entry("check", "launch security"));

@@ -2,6 +2,7 @@ package io.sluice.blob;
 
 import io.sluice.runtime.Fibers;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** One node's way into the bucket. Urgent and bulk requests use separate clients, so they share no connections. */
 public final class Bucket {
@@ -10,23 +11,25 @@ public final class Bucket {
 
     private final Fibers fibers;
     private final long partBytes;
-    private final BlobStore urgent;
-    private final BlobStore bulk;
+    private final Function<Priority, BlobStore> clients;
     private final RequestBudget budget;
     private final StoreHealth health;
 
     public Bucket(Fibers fibers, BlobStore urgent, BlobStore bulk, long partBytes) {
+        this(fibers, priority -> priority == Priority.URGENT ? urgent : bulk, partBytes);
+    }
+
+    public Bucket(Fibers fibers, Function<Priority, BlobStore> clients, long partBytes) {
         this.partBytes = partBytes;
         this.fibers = fibers;
-        this.urgent = urgent;
-        this.bulk = bulk;
+        this.clients = clients;
         this.budget = new RequestBudget(fibers);
         this.health = new StoreHealth(fibers);
     }
 
     /** Requests that are retried for as long as {@code wanted} holds, and then throw {@link CancellationException}. */
     public Requests requests(Priority priority, BooleanSupplier wanted) {
-        BlobStore store = priority == Priority.URGENT ? urgent : bulk;
+        BlobStore store = clients.apply(priority);
         return new Requests(fibers, new Sender(fibers, store, budget, health, priority, wanted), partBytes, null);
     }
 

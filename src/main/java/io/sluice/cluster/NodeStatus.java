@@ -28,6 +28,7 @@ public record NodeStatus(
      * @param latest the newest checkpoint that it knows of
      * @param serving false while it refuses searches
      * @param lagMillis for how long it has known of a checkpoint that it has not applied
+     * @param proofAgeMillis how long ago its checkpoint was last shown to be the latest; {@link #NO_PROOF} if never
      * @param bytesFetched a running total, so that slowness can be told from lack of progress
      * @param failure why its disk keeps it out of service, or null
      */
@@ -37,10 +38,21 @@ public record NodeStatus(
             CheckpointId latest,
             boolean serving,
             long lagMillis,
+            long proofAgeMillis,
             long sizeBytes,
             long bytesBehind,
             long bytesFetched,
-            @Nullable String failure) {}
+            @Nullable String failure) {
+        public static final long NO_PROOF = -1;
+
+        /** Proofs come every 3 s. */
+        private static final long PROOF_OVERDUE_MILLIS = 5_000;
+
+        /** The lag to show. A copy that is cut off hears of no checkpoint, and may have been behind since its last proof. */
+        public long worstLagMillis() {
+            return lagMillis == 0 && proofAgeMillis > PROOF_OVERDUE_MILLIS ? proofAgeMillis : lagMillis;
+        }
+    }
 
     /**
      * A shard that this node holds as primary or is ordered to.

@@ -75,6 +75,7 @@ final class StatusDelta {
                 termOnly(copy.latest()),
                 true,
                 0,
+                0,
                 sizeBytes,
                 0,
                 0,
@@ -112,6 +113,7 @@ final class StatusDelta {
         copy.latest().writeTo(out);
         out.flag(copy.serving())
                 .number(copy.lagMillis())
+                .number(copy.proofAgeMillis() + 1)
                 .number(copy.sizeBytes())
                 .number(copy.bytesBehind());
         out.number(copy.bytesFetched()).optionalString(copy.failure());
@@ -124,6 +126,7 @@ final class StatusDelta {
                 CheckpointId.readFrom(in),
                 in.flag(),
                 in.number(),
+                in.number() - 1,
                 in.number(),
                 in.number(),
                 in.number(),

@@ -1,8 +1,10 @@
 package io.sluice.launch;
 
 import io.sluice.security.SecurityOption;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +22,24 @@ public final class ClusterOptions {
 
     @Option(names = "--store-latency", description = "standard or none.")
     String storeLatency = "standard";
+
+    @Option(
+            names = "--store-url",
+            paramLabel = "URL",
+            description = "Use this S3 store, such as MinIO, and start none.")
+    @Nullable
+    String storeUrl;
+
+    @Option(names = "--bucket", description = "The bucket in that store, which must exist. Default: sluice.")
+    @Nullable
+    String bucket;
+
+    @Option(
+            names = "--store-credentials",
+            paramLabel = "FILE",
+            description = "That store's keys, as for `sluice node`.")
+    @Nullable
+    Path storeCredentials;
 
     @Option(names = "--coordinators", description = "Number of coordinators. Three survive the loss of one.")
     int coordinators = 1;
@@ -57,6 +77,9 @@ public final class ClusterOptions {
     }
 
     void validate() {
+        require(
+                storeUrl != null || (bucket == null && storeCredentials == null),
+                "--bucket and --store-credentials need --store-url");
         require(nodes >= 1 && nodes <= 1000, "--nodes must be from 1 to 1000");
         require(coordinators >= 1 && coordinators <= 7, "--coordinators must be from 1 to 7");
         require(port >= 1 && port <= 65_535, "--port must be from 1 to 65535");

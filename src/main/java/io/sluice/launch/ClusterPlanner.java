@@ -27,14 +27,18 @@ final class ClusterPlanner {
 
     List<Member> plan(int cores) {
         int[] httpPorts = IntStream.generate(ports).limit(options.nodes).toArray();
-        Member store = store();
+        List<Member> members = new ArrayList<>();
+        String storeUrl = options.storeUrl;
+        if (storeUrl == null) {
+            members.add(store());
+            storeUrl = members.getFirst().url();
+        }
         List<Member> coordinators = coordinators();
-        List<Member> members = new ArrayList<>(List.of(store));
         members.addAll(coordinators);
         String addresses = coordinators.stream()
                 .map(member -> Ports.HOST + ":" + member.port())
                 .collect(Collectors.joining(","));
-        for (int i = 0; i < httpPorts.length; i++) members.add(node(i, httpPorts[i], store.url(), addresses, cores));
+        for (int i = 0; i < httpPorts.length; i++) members.add(node(i, httpPorts[i], storeUrl, addresses, cores));
         return members;
     }
 
@@ -67,6 +71,11 @@ final class ClusterPlanner {
         List<String> arguments = new ArrayList<>(List.of("--name", name, "--transport-port", "" + ports.getAsInt()));
         arguments.addAll(
                 List.of("--coordinator", coordinators, "--store-url", storeUrl, "--store-rps", "" + options.storeRps));
+        if (options.bucket != null) arguments.addAll(List.of("--bucket", options.bucket));
+        if (options.storeCredentials != null)
+            arguments.addAll(List.of(
+                    "--store-credentials",
+                    options.storeCredentials.toAbsolutePath().toString()));
         if (options.zones > 0) arguments.addAll(List.of("--zone", "zone-" + (index % options.zones + 1)));
         arguments.addAll(options.nodeArguments);
         String flags = "-XX:ActiveProcessorCount=" + options.processorsPerNode(cores) + " " + options.javaOptions;

@@ -4,19 +4,22 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterNode;
 import io.sluice.cluster.Layout;
 import io.sluice.common.ShardId;
+import io.sluice.metrics.NodeMetrics;
 import io.sluice.replication.Replication;
 import io.sluice.replication.cleanup.Janitor;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.publish.WriterFigures;
 import io.sluice.runtime.Fibers;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's slow chores: its own disk, and the bucket while it is the controller. */
+/** A node's slow chores: its own disk, its metrics, and the bucket while it is the controller. */
 record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalog, Replication replication) {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
     private static final long DISK_EVERY_MILLIS = 2_000;
+    private static final long METRICS_EVERY_MILLIS = 1_000;
 
     void tendDisk(ShardDisk disk, LuceneHost host, StatusBoard status) {
         while (true) {
@@ -44,6 +47,15 @@ record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalo
             List<ShardId> deleted = catalog.current().deleted();
             if (!deleted.isEmpty()) node.fibers().waitFor(catalog.retire(deleted), Fibers.FOREVER);
             janitor.sweep(this::inCatalog);
+        }
+    }
+
+    void tendMetrics(NodeMetrics metrics) {
+        while (true) {
+            WriterFigures writer = replication.writerFigures();
+            double logStretch = node.bucket().budget().logStretch();
+            node.fibers().perform(() -> metrics.update(writer, logStretch));
+            node.fibers().sleep(METRICS_EVERY_MILLIS);
         }
     }
 

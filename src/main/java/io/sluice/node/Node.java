@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -21,7 +22,9 @@ import io.sluice.index.IndexResources;
 import io.sluice.index.IndexWarmUp;
 import io.sluice.index.LocalCopies;
 import io.sluice.mapping.Schemas;
+import io.sluice.metrics.MeteredStore;
 import io.sluice.metrics.Metrics;
+import io.sluice.metrics.NodeMetrics;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Retirement;
@@ -84,7 +87,11 @@ final class Node {
         S3Settings store = options.store.toSettings(options.name, security);
         BlobStore urgent = new S3BlobStore(store);
         requireAccess(urgent);
-        Bucket bucket = new Bucket(fibers, urgent, new S3BlobStore(store), Bucket.PART_BYTES);
+        BlobStore bulk = new S3BlobStore(store);
+        Bucket bucket = new Bucket(
+                fibers,
+                priority -> new MeteredStore(priority == Priority.URGENT ? urgent : bulk, priority, meters),
+                Bucket.PART_BYTES);
         BucketCatalog storedCatalog = fibers.supply(() -> openBucket(bucket)).join();
 
         AddressBook addresses = new AddressBook();
@@ -124,8 +131,15 @@ final class Node {
         fibers.start(() -> status.keepCurrent(replication, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
+        NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);
+        fibers.start(() -> chores.tendMetrics(metrics));
+        Readiness readiness = new Readiness(fibers, cluster, catalog, new ServedCopies(fibers, replication));
         server = RestServer.start(
-                vertx, new RestServer.Options(options.bind, options.port, security), routes, meters, this::isReady);
+                vertx,
+                new RestServer.Options(options.bind, options.port, security),
+                routes,
+                meters,
+                () -> !stopping && readiness.isReady());
         cluster.start();
         LOG.info("{} listens at {}", options.name, httpUrl);
     }
@@ -171,6 +185,8 @@ final class Node {
     private List<Route> routes(Schemas schemas) {
         LocalCopies copies = new ServedCopies(fibers, replication);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport);
+        FunctionCounter.builder("sluice.write.rejected.items", writes, WriteRouter::rejectedItems)
+                .register(meters);
         IndexResolver resolver = new IndexResolver(catalog);
         AdminEndpoints admin =
                 new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
@@ -181,10 +197,6 @@ final class Node {
                         new SearchEndpoints(searches, resolver).routes())
                 .flatMap(List::stream)
                 .toList();
-    }
-
-    private boolean isReady() {
-        return !stopping && cluster.layout().isAlive(cluster.localNode());
     }
 
     private Stream<String> liveNodes() {

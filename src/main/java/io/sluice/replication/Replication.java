@@ -9,6 +9,7 @@ import io.sluice.replication.follow.Follower;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.Writer;
+import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Takeover;
 import java.util.List;
 import java.util.SortedMap;
@@ -26,6 +27,7 @@ public final class Replication {
     private final Takeover takeover;
     private final SortedMap<ShardId, PrimaryRole> roles = new TreeMap<>();
     private @Nullable CompletableFuture<Writer> writer;
+    private WriterFigures earlierWriters = WriterFigures.NONE;
 
     public Replication(NodeContext node) {
         this.node = node;
@@ -59,6 +61,11 @@ public final class Replication {
 
     public List<NodeStatus.PrimaryStatus> primaries() {
         return roles.values().stream().map(PrimaryRole::status).toList();
+    }
+
+    public WriterFigures writerFigures() {
+        Writer last = lastWriter();
+        return last == null ? earlierWriters : last.figures().after(earlierWriters);
     }
 
     /** Whether a copy of the shard is open or still closing. Any thread may call it. */
@@ -101,13 +108,18 @@ public final class Replication {
     /** The running writer, or a new one. */
     private Writer writer() {
         if (writer == null || (writer.isDone() && runningWriter() == null)) {
+            earlierWriters = writerFigures();
             writer = node.fibers().supply(() -> Writer.create(node, follower::onPublishedHere));
         }
         return node.fibers().await(writer);
     }
 
+    private @Nullable Writer lastWriter() {
+        return writer == null || writer.state() != Future.State.SUCCESS ? null : writer.resultNow();
+    }
+
     private @Nullable Writer runningWriter() {
-        Writer created = writer == null || writer.state() != Future.State.SUCCESS ? null : writer.resultNow();
+        Writer created = lastWriter();
         return created != null && created.running() ? created : null;
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.search;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.catalog.CatalogService;
@@ -14,6 +15,7 @@ import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.RemoteSearcher;
 import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.request.SearchBodies;
+import io.sluice.search.serve.Lane;
 import io.sluice.search.serve.Lanes;
 import io.sluice.search.serve.LocalSearcher;
 import io.sluice.transport.Transport;
@@ -70,6 +72,12 @@ public final class SearchService implements AutoCloseable {
                 .tag("lane", "cheap")
                 .register(meters);
         Gauge.builder("sluice.search.queued", lanes.costly()::queued)
+                .tag("lane", "costly")
+                .register(meters);
+        FunctionCounter.builder("sluice.search.rejected", lanes.cheap(), Lane::rejected)
+                .tag("lane", "cheap")
+                .register(meters);
+        FunctionCounter.builder("sluice.search.rejected", lanes.costly(), Lane::rejected)
                 .tag("lane", "costly")
                 .register(meters);
         Gauge.builder("sluice.search.fixed.views", fixedViews::openHere).register(meters);

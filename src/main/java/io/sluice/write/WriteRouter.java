@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Takes document requests on any node and has the primaries carry them out. Thread-safe, and no call blocks. */
@@ -35,6 +36,7 @@ public final class WriteRouter implements AutoCloseable {
     private static final long MAX_BATCH_BYTES = 3 << 20;
 
     private final Courier courier;
+    private final LongAdder rejected = new LongAdder();
     private final Stamps stamps = new Stamps(new SecureRandom().nextLong());
     private final InFlight inFlight = new InFlight(Runtime.getRuntime().maxMemory() / 8);
 
@@ -70,8 +72,10 @@ public final class WriteRouter implements AutoCloseable {
     public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold) {
         long cost =
                 items.stream().mapToLong(item -> item.operation().costBytes()).sum();
-        if (!inFlight.tryAcquire(cost))
+        if (!inFlight.tryAcquire(cost)) {
+            rejected.add(items.size());
             return CompletableFuture.failedFuture(SluiceException.rejected(inFlight.refusal("this node")));
+        }
         Outcome[] outcomes = new Outcome[items.size()];
         Map<ShardId, Share> shares = new LinkedHashMap<>();
         for (int i = 0; i < items.size(); i++) {
@@ -90,8 +94,16 @@ public final class WriteRouter implements AutoCloseable {
                 .thenApply(_ -> {
                     SortedMap<ShardId, Long> seqNos = new TreeMap<>();
                     shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo));
+                    for (Outcome outcome : outcomes) {
+                        if (outcome.isRefusal()) rejected.increment();
+                    }
                     return new Results(Arrays.asList(outcomes), new Token(seqNos));
                 });
+    }
+
+    /** How many items this node has answered with a 429. */
+    public long rejectedItems() {
+        return rejected.sum();
     }
 
     /** Completes once every copy that may serve has every write that was acknowledged before the call. */

@@ -114,6 +114,15 @@ final class FakeReplication {
         busy |= !serving;
         CheckpointId applied = serving ? new CheckpointId(owner.term(), 1) : CheckpointId.NONE;
         return new CopyStatus(
-                shard, applied, applied, serving, 0, SHARD_BYTES, 0, bytesFetched, diskFailed ? "no space left" : null);
+                shard,
+                applied,
+                applied,
+                serving,
+                0,
+                0,
+                SHARD_BYTES,
+                0,
+                bytesFetched,
+                diskFailed ? "no space left" : null);
     }
 }

@@ -55,6 +55,7 @@ class StatusDeltaTest {
                                 at,
                                 serving,
                                 refresh,
+                                refresh - 1,
                                 1_000 * refresh,
                                 9,
                                 100 * refresh,

@@ -168,12 +168,14 @@ public final class Copy {
 
     NodeStatus.CopyStatus status() {
         CheckpointLoader current = loader;
+        Moment proven = proofs.proven();
         return new NodeStatus.CopyStatus(
                 shard,
                 appliedId(),
                 latestId(),
                 proofs.serving(),
                 behind() ? node.now() - behindSince : 0,
+                proven == null ? NodeStatus.CopyStatus.NO_PROOF : Math.max(0, proven.ageMillis()),
                 applied == null ? 0 : applied.sizeBytes(),
                 current == null ? 0 : current.bytesBehind(),
                 current == null ? 0 : current.bytesFetched(),

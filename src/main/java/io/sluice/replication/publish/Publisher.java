@@ -135,8 +135,7 @@ final class Publisher {
         long sinceHead = node.now() - headAt;
         boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
         for (Tenure tenure : writer.tenures()) {
-            if (!Objects.equals(
-                    tenure.checkpoints().newest(), tenure.checkpoints().published())) return true;
+            if (hasUnpublishedManifest(tenure)) return true;
             Head.Entry stored = head().entry(tenure.shard(), tenure.term());
             if (stored == null || stored.released()) continue;
             if (tenure.roster().needsPublishing() || (!mayWait && tenure.differsFrom(stored))) return true;
@@ -145,6 +144,11 @@ final class Publisher {
         return !mayWait
                 && (!forgottenTerms.isEmpty()
                         || slotsFreed >= (sinceHead > node.cleanupGraceMillis() ? 1 : IDLE_SLOTS));
+    }
+
+    private static boolean hasUnpublishedManifest(Tenure tenure) {
+        return !Objects.equals(
+                tenure.checkpoints().newest(), tenure.checkpoints().published());
     }
 
     private void publishRound() {
@@ -170,7 +174,9 @@ final class Publisher {
         Moment sentAt = Moment.now(node.fibers());
         if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged())
                 instanceof Requests.Outcome.Won won)) {
-            writer.end("its head is sealed");
+            writer.onFenced(proposed.keySet().stream()
+                    .filter(Publisher::hasUnpublishedManifest)
+                    .count());
             return;
         }
         head = new Stored<>(next, won.etag());

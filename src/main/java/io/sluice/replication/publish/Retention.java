@@ -70,6 +70,10 @@ final class Retention {
         return held.getFirst().id().term() == term;
     }
 
+    int heldCheckpoints() {
+        return held.size();
+    }
+
     boolean settled() {
         return held.stream().noneMatch(Held::inherited);
     }

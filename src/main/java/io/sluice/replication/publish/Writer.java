@@ -50,6 +50,7 @@ public final class Writer {
     private final SortedMap<ShardId, Tenure> tenures = new TreeMap<>();
     private final Map<ShardId, Throwable> failures = new HashMap<>();
     private volatile boolean running = true;
+    private long fencedManifests;
 
     private Writer(NodeContext node, Stored<Head> head, Listener listener) {
         this.node = node;
@@ -136,6 +137,25 @@ public final class Writer {
         log.end(new DeposedException("writer " + id + " ended: " + reason));
         publisher.wake();
         tenures.values().forEach(Tenure::wake);
+    }
+
+    public WriterFigures figures() {
+        if (!running) return new WriterFigures(1, fencedManifests, 0, 0, 0);
+        return new WriterFigures(
+                0,
+                0,
+                tenures.keySet().stream().mapToLong(log::bytesSinceMark).max().orElse(0),
+                cleanup.backlog(),
+                tenures.values().stream()
+                        .mapToLong(tenure -> tenure.checkpoints().retention().heldCheckpoints())
+                        .max()
+                        .orElse(0));
+    }
+
+    /** The store refused a head that would have published this many manifests. */
+    void onFenced(long manifests) {
+        fencedManifests += manifests;
+        end("its head is sealed");
     }
 
     /** The layout changed, which may add or drop copies. */

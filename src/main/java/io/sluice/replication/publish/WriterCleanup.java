@@ -32,6 +32,9 @@ final class WriterCleanup {
     private final Map<Tenure, Long> sweptInRound = new HashMap<>();
     private long round;
 
+    /** How many log slots and packs, together, are known to be deleted. */
+    private long deletedSlotsAndPacks;
+
     WriterCleanup(NodeContext node, Writer writer) {
         this.node = node;
         this.writer = writer;
@@ -51,6 +54,11 @@ final class WriterCleanup {
             sweep();
             deleteGarbage();
         }
+    }
+
+    /** The log slots and packs that nothing needs and that are not yet deleted. */
+    long backlog() {
+        return Math.max(0, writer.publisher().head().logStart() + oldestPack() - deletedSlotsAndPacks);
     }
 
     private void forgetReleased() {
@@ -110,6 +118,7 @@ final class WriterCleanup {
             tenure.checkpoints().retention().onDeleted(objects);
         }
         requests.delete(garbage);
+        deletedSlotsAndPacks = logStart + oldestPack;
     }
 
     private long oldestPack() {

@@ -37,6 +37,7 @@ public final class AdminEndpoints {
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),
                         new HealthEndpoint(health).routes(),
+                        new StatusEndpoints(cluster, health).routes(),
                         new PlacementEndpoints(resolver, cluster, admin, health).routes(),
                         new NodeEndpoints(catalogs, cluster, reports).routes(),
                         new CatEndpoints(catalogs, health, reports).routes())

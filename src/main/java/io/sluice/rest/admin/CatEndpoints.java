@@ -80,8 +80,8 @@ final class CatEndpoints {
                                 .filter(row -> shards.isEmpty()
                                         || shards.contains(
                                                 String.valueOf(row.copy().shard())))
-                                .filter(row ->
-                                        !activeOnly || !Long.valueOf(0).equals(row.status(row::checkpointsBehind)))
+                                .filter(row -> !activeOnly
+                                        || !Long.valueOf(0).equals(row.status(row.shard()::checkpointsBehind)))
                                 .toList()));
     }
 

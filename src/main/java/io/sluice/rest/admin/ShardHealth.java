@@ -133,6 +133,19 @@ record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer) {
         return whole ? Status.GREEN : Status.YELLOW;
     }
 
+    /** Across a change of term the numbers may not be comparable, but the copy is at least one behind. */
+    long checkpointsBehind(CopyStatus status) {
+        CheckpointId latest = latest();
+        return latest.isAfter(status.applied())
+                ? Math.max(1, latest.number() - status.applied().number())
+                : 0;
+    }
+
+    /** A copy that has the newest checkpoint is not behind, though it may be unable to show that. */
+    long lagMillis(CopyStatus status) {
+        return checkpointsBehind(status) == 0 ? 0 : status.worstLagMillis();
+    }
+
     /** The newest checkpoint that any node knows of. */
     CheckpointId latest() {
         CheckpointId latest = writer == null ? CheckpointId.NONE : writer.published();

@@ -2,7 +2,6 @@ package io.sluice.rest.admin;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.CopyStatus;
-import io.sluice.common.CheckpointId;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +18,6 @@ final class ShardTables {
         @Nullable
         Object status(Function<CopyStatus, Object> figure) {
             return copy.status() == null ? null : figure.apply(copy.status());
-        }
-
-        /** Across a change of term the numbers may not be comparable, but the copy is at least one behind. */
-        long checkpointsBehind(CopyStatus status) {
-            CheckpointId latest = shard.latest();
-            return latest.isAfter(status.applied())
-                    ? Math.max(1, latest.number() - status.applied().number())
-                    : 0;
         }
     }
 
@@ -90,15 +81,15 @@ final class ShardTables {
             .show(
                     "checkpoints_behind cpb",
                     "published checkpoints that it has not applied",
-                    row -> row.status(row::checkpointsBehind))
+                    row -> row.status(row.shard()::checkpointsBehind))
             .show(
                     "bytes_behind bb",
                     "bytes that it has yet to fetch",
                     row -> row.status(status -> Cells.bytes(status.bytesBehind())))
             .show(
                     "current_lag clag",
-                    "for how long it has known of a checkpoint that it has not applied",
-                    row -> row.status(status -> Cells.millis(status.lagMillis())))
+                    "for how long it has lacked a published checkpoint",
+                    row -> row.status(status -> Cells.millis(row.shard().lagMillis(status))))
             .show("index i idx", "index name", row -> row.copy().index().name())
             .show("shard s sh", "shard number", row -> row.copy().shard())
             .show(
@@ -110,6 +101,12 @@ final class ShardTables {
                     "number of its checkpoint",
                     row -> row.status(status -> status.applied().number()))
             .show("refusing", "whether it refuses searches", row -> !row.copy().serving())
+            .offer(
+                    "proof_age",
+                    "how long ago it was last shown to be fresh",
+                    row -> row.copy().status() == null || row.copy().status().proofAgeMillis() < 0
+                            ? null
+                            : Cells.millis(row.copy().status().proofAgeMillis()))
             .offer(
                     "source_node snode",
                     "the primary's node",

@@ -11,6 +11,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A bounded queue and the threads that work through it. Any thread may call it. */
 public final class Lane implements AutoCloseable {
@@ -28,6 +29,7 @@ public final class Lane implements AutoCloseable {
     private final String name;
     private final ThreadPoolExecutor executor;
     private final Admission admission;
+    private final LongAdder rejected = new LongAdder();
 
     /** A job needs one to start, and gives it up when it ends or has run long. */
     private final Semaphore turns;
@@ -60,11 +62,16 @@ public final class Lane implements AutoCloseable {
             if (!admits()) throw new RejectedExecutionException();
             executor.execute(job);
         } catch (RejectedExecutionException e) {
+            rejected.increment();
             cleanup.run();
             job.result.completeExceptionally(SluiceException.rejected("too busy: " + queued() + " " + name
                     + " searches are waiting, the oldest for " + delayNanos() / 1_000_000 + " ms"));
         }
         return job.result;
+    }
+
+    public long rejected() {
+        return rejected.sum();
     }
 
     public int queued() {

@@ -1,5 +1,6 @@
 package io.sluice.search.serve;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
@@ -29,7 +30,11 @@ import io.sluice.shard.Freshness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -57,6 +62,7 @@ public final class LocalSearcher implements ShardSearcher {
     private final LuceneSearch lucene;
     private final Results results;
     private final HeldViews held = new HeldViews();
+    private final Map<Cause, Counter> refused = new EnumMap<>(Cause.class);
 
     private record Taken(ShardRef ref, SharedView view, Freshness freshness, OpenShard open) {}
 
@@ -73,6 +79,11 @@ public final class LocalSearcher implements ShardSearcher {
         this.lanes = lanes;
         this.lucene = new LuceneSearch(memory);
         this.results = new Results(memory.results(), meters);
+        for (Cause cause : Cause.values())
+            refused.put(
+                    cause,
+                    meters.counter(
+                            "sluice.search.refusals", "cause", cause.name().toLowerCase(Locale.ROOT)));
     }
 
     @Override
@@ -117,7 +128,9 @@ public final class LocalSearcher implements ShardSearcher {
         List<Refusal> refusals = new ArrayList<>();
         for (ShardRef shard : query.shards()) {
             Refusal refusal = take(task, shard, taken);
-            if (refusal != null) refusals.add(refusal);
+            if (refusal == null) continue;
+            refusals.add(refusal);
+            Objects.requireNonNull(refused.get(refusal.cause())).increment();
         }
         if (taken.isEmpty())
             return CompletableFuture.completedFuture(new NodeAnswer(List.of(), refusals, Findings.NONE));

@@ -1,0 +1,222 @@
+// Draws /_cluster/status. Text from the cluster enters the page only as text nodes.
+const POLL_MILLIS = 2000;
+const WORST_ROWS = 12;
+/** The controller hands out shares this large when the store has no cap. */
+const UNCAPPED_SHARE = 1e6;
+const LOOKS_WORST_FIRST = ["refusing", "missing", "late", "loading", "behind", "fresh"];
+
+let cluster;
+let chosen;
+
+const byId = (id) => document.getElementById(id);
+const sum = (items, figure) => items.reduce((total, item) => total + (figure(item) ?? 0), 0);
+const whole = (value) => (value === undefined ? "–" : Math.round(value).toLocaleString("en"));
+const seconds = (millis) => (millis === undefined ? "–" : `${(millis / 1000).toFixed(1)} s`);
+const checkpoint = (of) => (of.term ? `${of.term}/${of.checkpoint}` : "–");
+
+function size(bytes) {
+  if (bytes === undefined) return "–";
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
+  return `${(bytes / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+const note = (text) => element("span", { className: "note" }, text);
+const marked = (className, text) => [element("i", { className }), text];
+const gauge = (value, max, text) => [element("meter", { max, high: max * 0.85, optimum: 0, value }), text];
+
+function table(headings, rows) {
+  const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, ...[cell].flat())));
+  return element("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells)));
+}
+
+function look(copy) {
+  if (copy.state !== "serving") return copy.state;
+  if (copy.lag_millis > 3000) return "late";
+  return copy.lag_millis >= 1000 ? "behind" : "fresh";
+}
+
+const wanted = (...names) => names.some((name) => name?.includes(byId("filter").value.trim()));
+
+function drawTiles(shards, copies) {
+  const count = (state) => copies.filter((copy) => copy.state === state).length;
+  const served = copies.filter((copy) => copy.proof_age_millis !== undefined);
+  const used = sum(cluster.nodes, (node) => node.requests_per_second);
+  const cap = sum(cluster.nodes, (node) => node.request_share);
+  const tiles = [
+    [
+      "Copies serving",
+      `${whole(count("serving"))} of ${whole(copies.length)}`,
+      ["refusing", "loading", "missing"].map((state) => `${count(state)} ${state}`).join(", "),
+    ],
+    ["Worst lag", seconds(Math.max(0, ...served.map((copy) => copy.lag_millis))), "a copy refuses searches at 10 s"],
+    [
+      "Store requests a second",
+      whole(used),
+      cap >= UNCAPPED_SHARE ? "no cap" : `${whole((100 * used) / (cap || 1))}% of the budget of ${whole(cap)}`,
+    ],
+    [
+      "Merges in flight",
+      whole(sum(shards, (shard) => shard.merges_in_flight)),
+      `${size(sum(copies, (copy) => copy.bytes_behind))} left for copies to fetch`,
+    ],
+    [
+      "Nodes",
+      `${cluster.nodes.filter((node) => node.answers).length} of ${cluster.nodes.length}`,
+      `${whole(shards.length)} shards, ${size(sum(shards, (shard) => shard.copies[0].bytes))}`,
+    ],
+  ];
+  byId("tiles").replaceChildren(
+    ...tiles.map(([title, value, detail]) =>
+      element("section", {}, note(title), element("strong", {}, value), note(detail)),
+    ),
+  );
+}
+
+function shardButton(index, shard) {
+  const title = [
+    `${shard.name} at ${checkpoint(shard)}`,
+    ...shard.copies.map((copy) => `${copy.node ?? "no node"}: ${copy.state}, ${seconds(copy.lag_millis)} behind`),
+  ].join("\n");
+  const onclick = () => {
+    chosen = shard.name;
+    draw();
+  };
+  return element(
+    "button",
+    { id: shard.name, title, onclick, ariaPressed: String(shard.name === chosen) },
+    element("i", { className: shard.merges_in_flight ? "merge" : "no-merge" }),
+    ...shard.copies.map((copy) =>
+      element("i", { className: look(copy) + (wanted(index.name, copy.node) ? "" : " other") }),
+    ),
+  );
+}
+
+function drawIndices() {
+  const parts = cluster.indices.flatMap((index) => {
+    const shards = index.shards.filter((shard) => wanted(index.name, ...shard.copies.map((copy) => copy.node)));
+    if (shards.length === 0) return [];
+    const facts = [index.status, `${index.shards.length} shards`, ...index.aliases.map((alias) => `alias ${alias}`)];
+    return [
+      element("h2", {}, index.name, note(facts.join(" · "))),
+      element("div", { className: "shards" }, ...shards.map((shard) => shardButton(index, shard))),
+    ];
+  });
+  const focused = document.activeElement.id;
+  byId("indices").replaceChildren(...(parts.length ? parts : [element("h2", {}, "No indices to show")]));
+  byId(focused)?.focus({ preventScroll: true });
+}
+
+function drawShard(shard) {
+  byId("shard").hidden = !shard;
+  if (!shard) return;
+  const rows = shard.copies.map((copy) => [
+    marked(look(copy), copy.node ?? "no node"),
+    copy.primary ? "primary" : "replica",
+    checkpoint(copy),
+    seconds(copy.lag_millis),
+    seconds(copy.proof_age_millis),
+    size(copy.bytes),
+  ]);
+  byId("shard").replaceChildren(
+    element(
+      "h2",
+      {},
+      shard.name,
+      note(`term ${shard.term} · checkpoint ${shard.checkpoint} · merges in flight: ${shard.merges_in_flight}`),
+    ),
+    table(["Node", "Role", "Checkpoint", "Lag", "Proof age", "Size"], rows),
+    ...shard.copies
+      .filter((copy) => copy.reason)
+      .map((copy) => element("p", { className: "note" }, `${copy.node ?? "Missing"}: ${copy.reason}`)),
+  );
+}
+
+function drawWorst(copies) {
+  const rows = copies
+    .slice(0, WORST_ROWS)
+    .map((copy) => [
+      copy.shard,
+      copy.node ?? "–",
+      marked(look(copy), copy.state),
+      seconds(copy.lag_millis),
+      checkpoint(copy),
+    ]);
+  byId("worst").replaceChildren(table(["Shard", "Node", "State", "Lag", "Checkpoint"], rows));
+}
+
+function nodeState(node) {
+  if (!node.answers) return marked("missing", "no answer");
+  if (node.store_failing_millis > 3000) return marked("refusing", "cannot reach the store");
+  if (node.draining) return marked("loading", "draining");
+  return marked("fresh", node.name === cluster.controller ? "controller" : "up");
+}
+
+function drawNodes() {
+  const requests = ({ requests_per_second: used, request_share: share }) =>
+    share >= UNCAPPED_SHARE ? whole(used) : gauge(used, share, `${whole(used)} of ${whole(share)}`);
+  const disk = (node) =>
+    gauge(node.disk_bytes - node.free_disk_bytes, node.disk_bytes, `${size(node.free_disk_bytes)} free`);
+  const rows = cluster.nodes
+    .filter((node) => wanted(node.name, ...cluster.indices.map((index) => index.name)))
+    .sort((a, b) => a.answers - b.answers || a.name.localeCompare(b.name, "en", { numeric: true }))
+    .map((node) => [
+      node.name,
+      nodeState(node),
+      node.zone,
+      whole(node.primaries),
+      whole(node.copies),
+      node.answers ? requests(node) : "–",
+      node.answers ? disk(node) : "–",
+    ]);
+  byId("nodes").replaceChildren(
+    table(["Node", "State", "Zone", "Primaries", "Copies", "Store requests a second", "Disk"], rows),
+  );
+}
+
+function draw() {
+  if (!cluster) return;
+  for (const index of cluster.indices) {
+    for (const shard of index.shards) shard.name = `${index.name}[${shard.shard}]`;
+  }
+  const shards = cluster.indices.flatMap((index) => index.shards);
+  const copies = shards.flatMap((shard) => shard.copies.map((copy) => ({ ...copy, shard: shard.name })));
+  const rank = (copy) => LOOKS_WORST_FIRST.indexOf(look(copy));
+  const worst = copies
+    .filter((copy) => wanted(copy.shard, copy.node))
+    .sort((a, b) => rank(a) - rank(b) || (b.lag_millis ?? 0) - (a.lag_millis ?? 0));
+  Object.assign(byId("health"), { className: `badge ${cluster.status}`, textContent: cluster.status });
+  drawTiles(shards, copies);
+  drawIndices();
+  drawShard(shards.find((shard) => shard.name === (chosen ?? worst[0]?.shard)));
+  drawWorst(worst);
+  drawNodes();
+}
+
+function showError(message) {
+  Object.assign(byId("error"), { hidden: !message, textContent: message });
+  document.body.classList.toggle("outdated", Boolean(message));
+}
+
+async function poll() {
+  try {
+    // Not a relative URL, since fetch refuses one that inherits a user name from the page's.
+    const answer = await fetch(`${location.origin}/_cluster/status`, { signal: AbortSignal.timeout(10_000) });
+    if (!answer.ok) throw new Error(`HTTP ${answer.status}`);
+    cluster = await answer.json();
+    byId("source").textContent = `as seen from ${cluster.node} at ${new Date().toLocaleTimeString()}`;
+    draw();
+    showError("");
+  } catch (failure) {
+    showError(`This node does not answer (${failure.message}), so what you see is out of date. Try another node.`);
+  }
+  setTimeout(poll, POLL_MILLIS);
+}
+
+byId("filter").oninput = draw;
+poll();
