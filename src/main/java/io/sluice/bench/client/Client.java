@@ -33,6 +33,7 @@ public final class Client {
     private final HttpClient http;
     private final List<Endpoint> endpoints;
     private final Access access;
+    private volatile @Nullable Endpoint usual;
 
     public Client(Vertx vertx, List<Endpoint> endpoints, Access access) {
         // The pool scans its connections for each request, so those left by a stall should not linger.
@@ -59,6 +60,12 @@ public final class Client {
     /** Sends to the preferred endpoint if it is up, or else to any, and moves on from one that is dead. */
     public Future<Reply> send(@Nullable Endpoint preferred, Request request) {
         return attempt(preferred != null && preferred.up ? preferred : any(), request, ATTEMPTS);
+    }
+
+    /** For a question that is repeated and makes its node call every other: one node does that, on open connections. */
+    public Future<Reply> sendToUsual(Request request) {
+        if (usual == null || !usual.up) usual = any();
+        return send(usual, request);
     }
 
     public Reply call(Request request) {

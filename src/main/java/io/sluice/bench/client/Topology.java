@@ -78,7 +78,7 @@ public final class Topology {
         }
         Request list = Request.get("/_cat/shards/" + index + "?format=json&h=shard,prirep,state,node")
                 .within(PROBE_TIMEOUT);
-        calls.add(client.send(null, list).onSuccess(this::readCopies));
+        calls.add(client.sendToUsual(list).onSuccess(this::readCopies));
         return Future.join(calls);
     }
 

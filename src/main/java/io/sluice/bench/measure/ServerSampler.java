@@ -63,7 +63,8 @@ public final class ServerSampler {
                                 process -> readProcess(member.role().name().toLowerCase(Locale.ROOT), process, growth));
             }
         } else if (nodes != null) {
-            answer(nodes.call(Request.get("/_nodes/stats/process").within(TIMEOUT)))
+            answer(nodes.sendToUsual(Request.get("/_nodes/stats/process").within(TIMEOUT))
+                            .await())
                     .ifPresent(stats -> stats.path("nodes").forEachEntry((id, node) -> {
                         JsonNode millis = node.at("/process/cpu/total_in_millis");
                         if (millis.isNumber()) add(new Total(CPU_MILLIS + "node", id), millis.asLong(), false, growth);
