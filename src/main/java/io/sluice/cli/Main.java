@@ -2,6 +2,7 @@ package io.sluice.cli;
 
 import io.sluice.bench.BenchCommand;
 import io.sluice.bench.DemoCommand;
+import io.sluice.check.CheckCommand;
 import io.sluice.common.Failures;
 import io.sluice.coordinator.CoordinatorCommand;
 import io.sluice.launch.DownCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             StoreCommand.class,
             DemoCommand.class,
             BenchCommand.class,
+            CheckCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

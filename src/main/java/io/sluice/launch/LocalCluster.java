@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A cluster's directory. All state is in its cluster.json, so any number of commands and threads may act on it. */
 public final class LocalCluster {
@@ -38,6 +39,11 @@ public final class LocalCluster {
 
     /** Starts every member, on the data of an earlier run if there is any. A failure leaves nothing running. */
     public void up(ClusterOptions options) throws IOException, InterruptedException {
+        up(options, member -> member);
+    }
+
+    /** As above, where {@code adjust} may change how each member is run. It is given them in the order of starting. */
+    public void up(ClusterOptions options, UnaryOperator<Member> adjust) throws IOException, InterruptedException {
         options.validate();
         Files.createDirectories(directory);
         exclusively(() -> {
@@ -47,7 +53,8 @@ public final class LocalCluster {
                         "a cluster is running in " + directory + "; stop it with 'sluice down'");
             }
             int cores = Runtime.getRuntime().availableProcessors();
-            save(new ClusterPlanner(directory, options, Ports.startingAt(options.port)).plan(cores));
+            save(new ClusterPlanner(directory, options, Ports.startingAt(options.port))
+                    .plan(cores).stream().map(adjust).toList());
             spawn(member -> member.role() != Role.NODE);
         });
         try {

@@ -1,0 +1,27 @@
+package io.sluice.check.fault;
+
+/** The faults that {@code sluice check} injects. docs/checking.md describes each. */
+public enum FaultKind {
+    KILL,
+    TERMINATE,
+    PAUSE,
+    DOUBLE_FAILOVER,
+    ZOMBIE,
+    EMPTY_DISK,
+    OLD_DISK,
+    DAMAGED_FILES,
+    WIPE_ALL,
+    ISOLATE,
+    PARTITION,
+    RESET_CONNECTIONS,
+    COORDINATOR_MEMBER,
+    COORDINATOR_WIPE,
+    CLOCK_JUMP,
+    STORE_RESTART,
+    STORE_OUTAGE,
+    HOSTILE_STORE,
+    STALLED_FETCH,
+    STALLED_PUBLISH,
+    MOVE,
+    REPLICA_COUNT
+}

@@ -1,0 +1,149 @@
+package io.sluice.check.fault;
+
+import io.sluice.check.history.Event;
+import io.sluice.check.history.HistoryFile;
+import io.sluice.check.load.Http;
+import io.sluice.launch.ClusterOptions;
+import io.sluice.launch.LocalCluster;
+import io.sluice.launch.Member;
+import io.sluice.launch.Member.Role;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A local cluster whose processes reach each other only through a {@link Network}. Clients reach them directly. */
+public final class Rig implements Closeable {
+    static final String STORE = "store";
+    /** Only these, since libfaketime slows a process. */
+    static final List<String> NODES_WITH_SETTABLE_CLOCKS = List.of("node-1", "node-2");
+
+    private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(3);
+
+    final LocalCluster cluster;
+    final Network network;
+    final WallClocks clocks;
+    final HistoryFile history;
+    private final Path journal;
+    private final Map<String, String> proxies = new HashMap<>();
+    private final List<String> storeRules = new ArrayList<>();
+    private final Set<String> claimed = new HashSet<>();
+    private final Thread killOnExit = new Thread(this::killAll);
+
+    /** The directory must be absolute. */
+    public Rig(Path directory, HistoryFile history) {
+        this.history = history;
+        cluster = new LocalCluster(directory);
+        network = new Network(port -> SocketOwners.find(cluster.nodes(), port));
+        clocks = new WallClocks(directory);
+        journal = directory.resolve("store-journal.jsonl");
+    }
+
+    /** Starts the cluster, with options of {@code sluice up}. */
+    public void start(List<String> options, boolean settableClocks) throws IOException, InterruptedException {
+        List<String> all = new ArrayList<>(
+                List.of("--coordinators=3", "--store-arg=--journal=" + journal, "--store-arg=--journal-bodies"));
+        all.addAll(options);
+        Runtime.getRuntime().addShutdownHook(killOnExit);
+        cluster.up(ClusterOptions.parse(all), member -> wire(member, settableClocks));
+    }
+
+    public Path journal() {
+        return journal;
+    }
+
+    public List<Http> nodes() {
+        return cluster.nodes().stream()
+                .map(node -> new Http(node.name(), node.url()))
+                .toList();
+    }
+
+    public long unfinishedUploads() {
+        return admin(STORE).get("/_admin/stats").body().required("uploads").asLong();
+    }
+
+    /** Records each process that has ended by itself, and starts it again. */
+    public synchronized void reviveCrashed() throws IOException, InterruptedException {
+        for (Member member : cluster.members()) {
+            if (claimed.contains(member.name()) || member.process().isPresent()) continue;
+            history.add(new Event.Crash(HistoryFile.now(), member.name(), member.logTail(5)));
+            launch(List.of(member.name()));
+        }
+    }
+
+    /** Starts stopped processes, and waits out the instants at each exec when they look as if they had ended. */
+    void launch(List<String> names) throws IOException, InterruptedException {
+        for (String name : names) cluster.launch(name);
+        Thread.sleep(1000);
+    }
+
+    /** Reserves processes, all or none, for a fault that stops or pauses them. */
+    synchronized boolean claim(List<String> names) {
+        return Collections.disjoint(claimed, names) && claimed.addAll(names);
+    }
+
+    synchronized void release(List<String> names) {
+        names.forEach(claimed::remove);
+    }
+
+    List<String> names(Role role) {
+        return cluster.members(role).stream().map(Member::name).toList();
+    }
+
+    Http admin(String name) {
+        return new Http(name, cluster.member(name).url(), ADMIN_PATIENCE);
+    }
+
+    /** Changes the list of the store's fault rules, and gives it to the store if that is running. */
+    void changeStoreRules(Consumer<List<String>> change) {
+        synchronized (storeRules) {
+            change.accept(storeRules);
+            var call = admin(STORE)
+                    .send("PUT", "/_admin/faults", "{\"rules\": " + storeRules + "}")
+                    .call();
+            if (call.status() / 100 == 4)
+                throw new IllegalStateException("the store refuses " + storeRules + ": " + call);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (!proxies.isEmpty()) killAll();
+        Runtime.getRuntime().removeShutdownHook(killOnExit);
+        network.close();
+    }
+
+    private void killAll() {
+        try {
+            cluster.killAll();
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException("cannot stop the cluster", e);
+        }
+    }
+
+    /** The store and the coordinators come first, so their proxies exist when a node needs them. */
+    private Member wire(Member member, boolean settableClocks) {
+        if (member.role() != Role.NODE) {
+            proxies.put(member.url().split("//", -1)[1], network.proxy(member.name(), member.port()));
+            return member;
+        }
+        List<String> arguments = new ArrayList<>(member.arguments());
+        proxies.forEach(
+                (address, proxy) -> arguments.replaceAll(argument -> argument.replaceAll(address + "\\b", proxy)));
+        int transportPort = Integer.parseInt(arguments.get(arguments.indexOf("--transport-port") + 1));
+        arguments.add("--advertise=" + network.proxy(member.name(), transportPort));
+        Map<String, String> environment = new HashMap<>(member.environment());
+        if (settableClocks && NODES_WITH_SETTABLE_CLOCKS.contains(member.name()))
+            environment.putAll(clocks.environment(member.name()));
+        return new Member(
+                member.name(), member.role(), 0, member.url(), member.dataDir(), member.log(), arguments, environment);
+    }
+}

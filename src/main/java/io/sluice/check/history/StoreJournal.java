@@ -1,0 +1,211 @@
+package io.sluice.check.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.check.history.Event.Entry;
+import io.sluice.check.history.Event.Logged;
+import io.sluice.common.CheckpointId;
+import io.sluice.common.Decoder;
+import io.sluice.common.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+
+/** Turns the store's journal into events, decoding objects as docs/stored-formats.md and write-formats.md say. */
+public final class StoreJournal {
+    private static final int ENVELOPE_BYTES = 4;
+    private static final int FORMAT = 1;
+
+    private record Pointer(CheckpointId checkpoint, String key, long manifestOffset, int manifestLength) {}
+
+    private final List<Event> events = new ArrayList<>();
+    private final Map<String, JsonNode> bundles = new HashMap<>();
+    private final Set<Pointer> seen = new HashSet<>();
+
+    private StoreJournal() {}
+
+    /** Takes the journal of every member of the store, written with {@code --journal-bodies}. */
+    public static List<Event> read(List<Path> journals) throws IOException {
+        List<JsonNode> lines = new ArrayList<>();
+        for (Path journal : journals) {
+            String text = Files.readString(journal);
+            // The store may be in the middle of the last line.
+            for (String line :
+                    text.substring(0, text.lastIndexOf('\n') + 1).lines().toList())
+                lines.add(Json.MAPPER.readTree(line));
+        }
+        if (journals.size() > 1)
+            lines.sort(Comparator.comparingLong(line -> line.path("timeMs").asLong()));
+        StoreJournal journal = new StoreJournal();
+        for (JsonNode line : lines) {
+            if (line.path("outcome").asText().equals("applied")) journal.add(line);
+        }
+        return journal.events;
+    }
+
+    private void add(JsonNode line) throws IOException {
+        long time = line.path("timeMs").asLong() * 1000;
+        String key = line.path("key").asText();
+        String[] parts = key.split("/", -1);
+        if (line.path("op").asText().equals("delete")) {
+            events.add(new Event.Delete(time, key, line.path("client").asText()));
+            return;
+        }
+        switch (parts.length < 3 ? "" : parts[2]) {
+            case "head" -> addHead(time, key, open(line, 'H'));
+            case "owner" -> addOwner(time, key, parts[1], open(line, 'O'));
+            case "log" -> {
+                Decoder in = open(line, 'L');
+                events.add(new Event.Slot(
+                        time, key, parts[1], Long.parseLong(parts[3]), in.flag(), in.list(StoreJournal::logged)));
+            }
+            default -> {
+                bundles.put(key, line);
+                events.add(new Event.Put(time, key));
+            }
+        }
+    }
+
+    private void addOwner(long time, String key, String shard, Decoder in) {
+        long term = in.number();
+        String writer = in.string();
+        CheckpointId base = in.flag() ? pointer(in).checkpoint() : CheckpointId.NONE;
+        events.add(new Event.Owner(time, key, shard, term, writer, base));
+    }
+
+    private void addHead(long time, String key, Decoder in) throws IOException {
+        String writer = in.string();
+        long counter = in.number();
+        boolean sealed = in.flag();
+        var _ = in.number(); // log start
+        var _ = in.number(); // log end
+        List<Entry> entries = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            String shard = shard(in);
+            Pointer pointer = pointer(in);
+            boolean released = in.flag();
+            var _ = in.flag(); // settled
+            entries.add(new Entry(shard, pointer.checkpoint(), released, in.strings()));
+            var _ = in.strings(); // leaving
+            var _ = in.list(StoreJournal::keysOfFiles); // merges to fetch ahead
+            if (seen.add(pointer)) addManifest(pointer);
+        }
+        events.add(new Event.Head(time, key, writer, counter, sealed, entries));
+    }
+
+    /** A manifest that was never stored gives no event, which the judge notices. */
+    private void addManifest(Pointer pointer) throws IOException {
+        JsonNode bundle = bundles.get(pointer.key());
+        if (bundle == null) return;
+        Decoder in = open(body(bundle, pointer.manifestOffset(), pointer.manifestLength()), 'M', pointer.key());
+        String shard = shard(in);
+        CheckpointId checkpoint = new CheckpointId(in.number(), in.number());
+        SortedSet<String> keys = new TreeSet<>(keysOfFiles(in));
+        keys.add(pointer.key());
+        var _ = in.bytes(); // reader state
+        var _ = in.bytes(); // writer state
+        events.add(new Event.Manifest(shard, checkpoint, in.number() - 1, List.copyOf(keys)));
+    }
+
+    private static Logged logged(Decoder slot) {
+        String shard = shard(slot);
+        long term = slot.number();
+        Decoder in = new Decoder(slot.bytes());
+        if (in.number() != FORMAT)
+            throw new IllegalStateException("a log record of " + shard + " has an unknown format");
+        var _ = in.number(); // record
+        var _ = in.number(); // mapping version
+        var _ = in.fixedLong(); // sender
+        var _ = in.number(); // batch
+        var _ = in.number(); // mark
+        var _ = in.bytes(); // receipt
+        return new Logged(shard, term, in.list(StoreJournal::seqNoOfDocument));
+    }
+
+    private static long seqNoOfDocument(Decoder in) {
+        var _ = in.string(); // id
+        var _ = in.number(); // version
+        long seqNo = in.number();
+        var _ = in.number(); // term
+        var _ = in.optionalString(); // routing
+        var _ = in.optional(Decoder::bytes); // source
+        return seqNo;
+    }
+
+    private static List<String> keysOfFiles(Decoder in) {
+        List<String> keys = in.strings();
+        return in.list(file -> {
+            var _ = file.string(); // name
+            var _ = file.number(); // length
+            var _ = file.fixedInt(); // checksum
+            String key = keys.get(file.count());
+            var _ = file.number(); // offset
+            return key;
+        });
+    }
+
+    private static String shard(Decoder in) {
+        return in.string() + "." + in.number();
+    }
+
+    private static Pointer pointer(Decoder in) {
+        CheckpointId checkpoint = new CheckpointId(in.number(), in.number());
+        String key = in.string();
+        long end = in.number() + in.number();
+        int manifestLength = in.count();
+        return new Pointer(checkpoint, key, end - manifestLength, manifestLength);
+    }
+
+    private static Decoder open(JsonNode line, char kind) throws IOException {
+        return open(
+                body(line, 0, line.path("length").asInt()),
+                kind,
+                line.path("key").asText());
+    }
+
+    private static Decoder open(byte[] object, char kind, String key) {
+        int end = object.length - Integer.BYTES;
+        CRC32C checksum = new CRC32C();
+        checksum.update(object, 0, end);
+        byte[] envelope = {'S', 'L', (byte) kind, FORMAT};
+        if (!Arrays.equals(object, 0, ENVELOPE_BYTES, envelope, 0, ENVELOPE_BYTES)
+                || ByteBuffer.wrap(object).getInt(end) != (int) checksum.getValue()) {
+            throw new IllegalStateException(key + " does not hold a valid object of kind " + kind);
+        }
+        return new Decoder(object, ENVELOPE_BYTES, end - ENVELOPE_BYTES);
+    }
+
+    private static byte[] body(JsonNode line, long offset, int length) throws IOException {
+        if (line.hasNonNull("body")) {
+            return Arrays.copyOfRange(
+                    Base64.getDecoder().decode(line.path("body").asText()), (int) offset, (int) offset + length);
+        }
+        if (!line.hasNonNull("bodyFiles")) throw new IllegalStateException("the store must run with --journal-bodies");
+        ByteArrayOutputStream body = new ByteArrayOutputStream(length);
+        long skip = offset;
+        for (JsonNode name : line.path("bodyFiles")) {
+            Path file = Path.of(name.asText());
+            long skipped = Math.min(skip, Files.size(file));
+            skip -= skipped;
+            try (InputStream in = Files.newInputStream(file)) {
+                in.skipNBytes(skipped);
+                body.write(in.readNBytes(length - body.size()));
+            }
+        }
+        return body.toByteArray();
+    }
+}

@@ -1,0 +1,137 @@
+package io.sluice.check.judge;
+
+import io.sluice.check.history.Event;
+import io.sluice.check.history.Event.Doc;
+import io.sluice.check.history.Event.Get;
+import io.sluice.check.history.Event.Revision;
+import io.sluice.check.history.Event.Search;
+import io.sluice.check.history.Event.View;
+import io.sluice.check.history.Event.Write;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Judges a whole history: the events of every recorder, and those of the store in the order of its commits. */
+public final class Judge {
+    private final List<Event> events;
+    private final Limits limits;
+    private final Verdict verdict = new Verdict();
+    private final Map<String, Ledger> ledgers = new TreeMap<>();
+    private final Map<String, List<Doc>> contents = new HashMap<>();
+
+    private Judge(List<Event> events, Limits limits) {
+        this.events = events;
+        this.limits = limits;
+    }
+
+    public static Verdict judge(List<Event> events, Limits limits) {
+        Judge judge = new Judge(events, limits);
+        List<Search> answered = judge.all(Search.class).stream()
+                .filter(search -> search.call().status() == 200)
+                .sorted(Comparator.comparingLong(search -> search.call().end()))
+                .toList();
+        judge.fillLedgers(answered);
+        judge.judgeClients(answered);
+        judge.judgeStore(answered);
+        judge.judgeRun();
+        return judge.verdict;
+    }
+
+    /** The objects that cleanup has yet to remove. */
+    public static List<String> garbage(List<Event> events, Limits limits) {
+        return new Judge(events, limits).bucket().garbage();
+    }
+
+    private void fillLedgers(List<Search> answered) {
+        all(Event.Contents.class).forEach(hits -> contents.put(hits.digest(), hits.docs()));
+        for (Write write : all(Write.class)) {
+            ledger(write.change().shard()).add(write);
+            verdict.count(
+                    write.revision() != null
+                            ? "writes_acknowledged"
+                            : Ledger.isInDoubt(write) ? "writes_in_doubt" : "writes_refused");
+        }
+        for (Get get : all(Get.class)) {
+            Doc doc = get.doc();
+            if (doc != null) ledger(get.shard()).saw(doc, get.call());
+        }
+        Set<String> learned = new HashSet<>();
+        for (Search search : answered) {
+            for (View view : search.views()) {
+                Ledger ledger = ledger(view.shard());
+                ledger.known.add(search.call().end(), view.maxSeqNo(), search);
+                if (learned.add(view.contents())) hits(view).forEach(doc -> ledger.saw(doc, search.call()));
+            }
+        }
+        ledgers.values().forEach(Ledger::finish);
+    }
+
+    private void judgeClients(List<Search> answered) {
+        List.copyOf(ledgers.keySet()).forEach(shard -> writeJudge(shard).judgeWrites());
+        all(Get.class).forEach(get -> writeJudge(get.shard()).judge(get));
+        for (Search search : all(Search.class)) {
+            boolean ok = search.call().status() == 200;
+            verdict.count(ok ? "searches_answered" : "searches_unanswered");
+            if (!ok) writeJudge(search.query().shards().getFirst()).judgeFailure(search.call());
+        }
+        new SearchJudge(this::ledger, this::hits, verdict, limits)
+                .judge(answered, all(Write.class), all(Event.Refresh.class));
+    }
+
+    private void judgeStore(List<Search> answered) {
+        // Without the store's part, its rules stay unjudged.
+        if (all(Event.Stored.class).isEmpty()) return;
+        Bucket bucket = bucket();
+        StoreJudge judge = new StoreJudge(bucket, all(Event.Pause.class), verdict, limits);
+        for (Write write : all(Write.class)) {
+            Revision revision = write.revision();
+            if (revision != null)
+                judge.judge(write, revision, ledger(write.change().shard()));
+        }
+        answered.forEach(search -> search.views().forEach(view -> judge.judge(search, view)));
+        for (Event.Quiet quiet : all(Event.Quiet.class)) {
+            List<String> garbage = bucket.garbage();
+            verdict.check(
+                    Rule.BUCKET_IS_CLEAN,
+                    garbage.isEmpty() && quiet.uploads() == 0,
+                    quiet,
+                    garbage.size() + " objects",
+                    garbage.stream().limit(20).toList());
+            verdict.keepHighest("cleanup_ms", (quiet.end() - quiet.start()) / Limits.MILLI);
+        }
+    }
+
+    private void judgeRun() {
+        for (Event.Audit audit : all(Event.Audit.class)) {
+            verdict.check(Rule.RECOVERS, audit.failure().isEmpty(), audit);
+            verdict.keepHighest("recovery_ms", (audit.end() - audit.start()) / Limits.MILLI);
+        }
+        all(Event.Crash.class).forEach(crash -> verdict.check(Rule.NO_CRASH, false, crash));
+        all(Event.Fault.class).forEach(_ -> verdict.count("faults"));
+    }
+
+    private Bucket bucket() {
+        return new Bucket(all(Event.Stored.class), all(Event.Manifest.class), verdict, limits);
+    }
+
+    private WriteJudge writeJudge(String shard) {
+        return new WriteJudge(ledger(shard), verdict, limits);
+    }
+
+    private Ledger ledger(String shard) {
+        return ledgers.computeIfAbsent(shard, _ -> new Ledger(verdict, limits));
+    }
+
+    private List<Doc> hits(View view) {
+        return Objects.requireNonNull(contents.get(view.contents()), "the history lacks the hits of a search");
+    }
+
+    private <T> List<T> all(Class<T> type) {
+        return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+}

@@ -1,0 +1,48 @@
+package io.sluice.check.judge;
+
+/** One thing that a history must satisfy. docs/checking.md gives each in full. */
+public enum Rule {
+    ONE_WRITE_PER_SEQ_NO(Promise.P1),
+    APPLIED_ONCE(Promise.P1),
+    ONLY_SENT_WRITES(Promise.P1),
+    NO_UNEXPLAINED_SEQ_NO(Promise.P1),
+    REAL_TIME_ORDER(Promise.P1),
+    FOLLOWS_PREDECESSOR(Promise.P1),
+    REFUSAL_HAS_CAUSE(Promise.P1),
+    GET_SEES_LATEST(Promise.P1),
+    DURABLE_BEFORE_ACK(Promise.P1),
+    DOCUMENTED_STATUS(Promise.P1),
+    WHOLE_ANSWER(Promise.P2),
+    EXACT_STATE(Promise.P2),
+    PUBLISHED_CHECKPOINT(Promise.P2),
+    NEVER_BACKWARD(Promise.P2),
+    FRESH_ENOUGH(Promise.P3),
+    HONEST_AGE(Promise.P3),
+    UNPUBLISHED_WRITES_BOUNDED(Promise.P3),
+    SEALS_ARE_FINAL(Promise.P4),
+    ONLY_OWNER_PUBLISHES(Promise.P4),
+    FENCED_BEFORE_TAKEOVER(Promise.P4, false),
+    SUCCESSOR_HAS_ALL(Promise.P4, false),
+    ACK_WITHIN_TERM(Promise.P4),
+    PUBLISHED_OBJECTS_EXIST(Promise.P5),
+    KEPT_FOR_GRACE(Promise.P5),
+    KEPT_FOR_LIVE_COPY(Promise.P5),
+    REFRESH_IS_VISIBLE(Promise.REFRESH),
+    TOKEN_IS_HONOURED(Promise.TOKEN),
+    RECOVERS(Promise.RECOVERY),
+    NO_CRASH(Promise.RECOVERY, false),
+    BUCKET_IS_CLEAN(Promise.CLEANUP, false);
+
+    final Promise promise;
+    /** Whether every sound run has cases for it, so that a run without any is no pass. */
+    final boolean required;
+
+    Rule(Promise promise) {
+        this(promise, true);
+    }
+
+    Rule(Promise promise, boolean required) {
+        this.promise = promise;
+        this.required = required;
+    }
+}

@@ -1,0 +1,98 @@
+package io.sluice.check.judge;
+
+import io.sluice.check.history.Event.Call;
+import io.sluice.check.history.Event.Delete;
+import io.sluice.check.history.Event.Owner;
+import io.sluice.check.history.Event.Pause;
+import io.sluice.check.history.Event.Revision;
+import io.sluice.check.history.Event.Search;
+import io.sluice.check.history.Event.Slot;
+import io.sluice.check.history.Event.View;
+import io.sluice.check.history.Event.Write;
+import io.sluice.check.judge.Timeline.Published;
+import java.util.List;
+
+/** Holds what clients were told against what the store had at the time. */
+record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits limits) {
+    /** The 10 s count from when a primary sets out to publish, which is up to a refresh and a flush after the write. */
+    private static final long LONGEST_UNPUBLISHED = Limits.STALENESS + 3 * Limits.SECOND;
+
+    void judge(Write write, Revision revision, Ledger ledger) {
+        Call call = write.call();
+        Timeline timeline = bucket.timeline(write.change().shard());
+        long durableAt = Math.min(timeline.loggedAt(revision), timeline.publishedAt(revision.seqNo()));
+        verdict.check(Rule.DURABLE_BEFORE_ACK, !limits.before(call.end(), durableAt), write, "durable at " + durableAt);
+
+        Published successor = timeline.firstFrom(revision.term() + 1);
+        if (successor != null)
+            verdict.check(
+                    Rule.SUCCESSOR_HAS_ALL, successor.manifest().maxSeqNo() >= revision.seqNo(), write, successor);
+
+        Published first = timeline.firstFrom(revision.term());
+        Owner owner = timeline.owners.get(revision.term());
+        Slot seal = owner == null ? null : bucket.sealOf(owner.writer());
+        boolean afterFirst = first != null
+                && first.manifest().checkpoint().term() == revision.term()
+                && !limits.before(call.end(), first.time());
+        verdict.check(
+                Rule.ACK_WITHIN_TERM,
+                afterFirst && (seal == null || !limits.before(seal.time() + Limits.COMMIT, call.start())),
+                write,
+                first,
+                seal);
+
+        Highwater.Mark old = ledger.acknowledged.before(call.start() - LONGEST_UNPUBLISHED);
+        verdict.check(
+                Rule.UNPUBLISHED_WRITES_BOUNDED,
+                old.value() < 0 || !limits.before(call.end(), timeline.publishedAt(old.value())),
+                write,
+                old,
+                "published at " + timeline.publishedAt(old.value()));
+    }
+
+    void judge(Search search, View view) {
+        Call call = search.call();
+        Timeline timeline = bucket.timeline(view.shard());
+        Published published = timeline.published.get(view.checkpoint());
+        boolean real = published != null
+                && published.manifest().maxSeqNo() == view.maxSeqNo()
+                && !limits.before(call.end(), published.time());
+        if (!verdict.check(Rule.PUBLISHED_CHECKPOINT, real, search, published)) return;
+
+        long supersededAt = timeline.supersededAt(view.checkpoint());
+        long leastAge = earliestAnswer(call) - supersededAt - limits.clocks() - Limits.COMMIT;
+        long asked = search.query().maxStalenessMillis() * Limits.MILLI;
+        long limit = asked > 0 ? asked : Limits.STALENESS;
+        long claimed = view.ageMillis() * Limits.MILLI;
+        verdict.check(Rule.FRESH_ENOUGH, leastAge <= limit, search, "superseded at " + supersededAt);
+        boolean bounded =
+                asked == 0 || (search.stalenessMillis() >= 0 && leastAge <= search.stalenessMillis() * Limits.MILLI);
+        verdict.check(
+                Rule.HONEST_AGE,
+                leastAge <= claimed && claimed <= limit && bounded,
+                search,
+                "superseded at " + supersededAt);
+        if (asked == 0)
+            verdict.keepHighest("stalest_answer_ms", Math.max(0, call.start() - supersededAt) / Limits.MILLI);
+
+        // Copies never go backward, so this one was at this checkpoint or an earlier one until the search began.
+        Delete loss = timeline.firstLoss(view.checkpoint());
+        boolean lost = loss != null
+                && limits.before(loss.time(), call.start())
+                && timeline.wasLive(view.node(), supersededAt, loss.time());
+        verdict.check(Rule.KEPT_FOR_LIVE_COPY, !lost, search, loss);
+        if (supersededAt + limits.grace() < call.start()) verdict.count("views_older_than_grace");
+    }
+
+    /** An answer leaves after its request was sent, and if that was to a paused node, after the node woke. */
+    private long earliestAnswer(Call call) {
+        return pauses.stream()
+                .filter(pause -> pause.node().equals(call.node())
+                        && pause.start() < call.start()
+                        && call.start() < pause.end()
+                        && pause.end() < call.end())
+                .mapToLong(Pause::end)
+                .findAny()
+                .orElse(call.start());
+    }
+}

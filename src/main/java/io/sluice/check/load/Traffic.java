@@ -1,0 +1,122 @@
+package io.sluice.check.load;
+
+import io.sluice.check.history.Documents;
+import io.sluice.check.history.Event.Action;
+import io.sluice.check.history.Event.Change;
+import io.sluice.check.history.Event.Query;
+import io.sluice.check.history.Event.Revision;
+import io.sluice.check.load.Client.Seen;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Draws the mix of requests. The ids are few, so that clients collide and one search can read a whole shard. */
+final class Traffic {
+    private static final int IDS_OF_EACH_KIND = 30;
+    private static final int STALEST_VERSION_MILLIS = 20_000;
+
+    /** Every id that is ever written. */
+    static final List<String> IDS = IntStream.range(0, IDS_OF_EACH_KIND)
+            .boxed()
+            .flatMap(n -> Stream.of("internal-" + n, "external-" + n, Documents.largeId(n)))
+            .toList();
+
+    private final String recorder;
+    private final Client client;
+    private final List<Http> nodes;
+    private final List<Shard> busy;
+    private final List<Shard> idle;
+    private final AtomicLong stamps = new AtomicLong();
+
+    Traffic(String recorder, Client client, List<Http> nodes, List<Shard> busy, List<Shard> idle) {
+        this.recorder = recorder;
+        this.client = client;
+        this.nodes = nodes;
+        this.busy = busy;
+        this.idle = idle;
+    }
+
+    Change put(Shard shard, String id) {
+        return change(shard, id, Action.INDEX, null);
+    }
+
+    void sendOne(Http node, RandomGenerator random) {
+        int draw = random.nextInt(2000);
+        String refresh = random.nextInt(20) > 0 ? "false" : random.nextInt(8) > 0 ? "wait_for" : "true";
+        Shard shard = any(busy, random);
+        if (draw < 1) {
+            node.send("POST", "/" + shard.index() + "/_forcemerge?max_num_segments=1", "");
+        } else if (draw < 5) {
+            client.refresh(node, busy);
+        } else if (draw < 25) {
+            client.write(node, put(shard, Documents.largeId(random.nextInt(IDS_OF_EACH_KIND))), refresh);
+        } else if (draw < 125) {
+            client.bulk(
+                    node,
+                    Stream.generate(() -> anyChange(random))
+                            .limit(random.nextInt(2, 20))
+                            .toList(),
+                    refresh);
+        } else if (draw < 650) {
+            client.write(node, anyChange(random), refresh);
+        } else if (draw < 900) {
+            client.get(node, shard, any(IDS, random));
+        } else {
+            search(node, random);
+        }
+    }
+
+    private void search(Http node, RandomGenerator random) {
+        List<Shard> index = random.nextInt(8) == 0 ? idle : busy;
+        boolean pinned = random.nextInt(4) > 0;
+        // A node that is cut off from the others can still be asked about its own copy.
+        String onlyNode = !pinned
+                ? null
+                : random.nextBoolean() ? node.name() : any(nodes, random).name();
+        List<Shard> shards = pinned || random.nextBoolean() ? List.of(any(index, random)) : index;
+        long maxStalenessMillis = random.nextInt(5) > 0 ? 0 : any(List.of(2_000L, 20_000L, 300_000L, 300_000L), random);
+        Seen seen = random.nextInt(5) == 0 ? client.lastSeen() : Seen.NOTHING;
+        Query query = new Query(
+                shards.stream().map(Shard::name).toList(),
+                onlyNode,
+                random.nextInt(100) == 0,
+                maxStalenessMillis,
+                seen.seqNos());
+        client.search(node, query, seen.token());
+    }
+
+    private Change anyChange(RandomGenerator random) {
+        Shard shard = any(busy, random);
+        int number = random.nextInt(IDS_OF_EACH_KIND);
+        if (random.nextInt(3) == 0) {
+            // Like a feed that arrives out of order, so that late writes meet delete markers.
+            long version = System.currentTimeMillis() - random.nextInt(STALEST_VERSION_MILLIS);
+            return new Change(
+                    shard.name(),
+                    "external-" + number,
+                    random.nextInt(3) == 0 ? Action.DELETE : Action.INDEX,
+                    nextStamp(),
+                    version,
+                    null);
+        }
+        String id = "internal-" + number;
+        Action action = any(List.of(Action.values()), random);
+        boolean conditional = action != Action.CREATE && action != Action.UPSERT && random.nextInt(3) == 0;
+        return change(shard, id, action, conditional ? client.lastPut(shard, id) : null);
+    }
+
+    private Change change(Shard shard, String id, Action action, @Nullable Revision ifAt) {
+        return new Change(shard.name(), id, action, nextStamp(), 0, ifAt);
+    }
+
+    private String nextStamp() {
+        return recorder + "-" + stamps.incrementAndGet();
+    }
+
+    static <T> T any(List<T> choices, RandomGenerator random) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
