@@ -43,8 +43,9 @@ final class ArchitectureTest {
             entry("rest", "catalog cluster index mapping metrics query runtime search security shard transport write"),
             entry("store", "blob security"),
             entry("launch", "security"),
-            entry("tool", "bench blob catalog format launch security shard"),
-            entry("bench", "blob launch security write"),
+            entry("client", "launch security"),
+            entry("tool", "client blob catalog format launch security shard"),
+            entry("bench", "blob client launch security write"),
             // The checker must not share a mistake with what it checks.
             entry("check", "launch security"));
 

@@ -1,10 +1,5 @@
 package io.sluice.bench;
 
-import io.sluice.bench.client.Access;
-import io.sluice.bench.client.Client;
-import io.sluice.bench.client.Endpoint;
-import io.sluice.bench.client.Request;
-import io.sluice.bench.client.Topology;
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Results;
@@ -15,6 +10,11 @@ import io.sluice.bench.traffic.Write;
 import io.sluice.bench.verify.AnswerCheck;
 import io.sluice.bench.verify.Audit;
 import io.sluice.bench.verify.Ledger;
+import io.sluice.client.Access;
+import io.sluice.client.Client;
+import io.sluice.client.Endpoint;
+import io.sluice.client.Request;
+import io.sluice.client.Topology;
 import io.sluice.common.Json;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -65,8 +65,8 @@ final class Bench implements AutoCloseable {
     private Bench(Vertx vertx, TargetOptions target, TrafficOptions options) throws IOException, InterruptedException {
         this.vertx = vertx;
         this.options = options;
-        List<Endpoint> nodes = target.nodes();
-        Access access = target.nodeAccess();
+        List<Endpoint> nodes = target.servers.nodes();
+        Access access = target.servers.access();
         this.clients = () -> new Client(vertx, nodes, access);
         this.admin = clients.get();
         this.index = options.reuse
@@ -89,7 +89,7 @@ final class Bench implements AutoCloseable {
         // The servers' totals are the same for every part, so the first alone counts them.
         boolean first = options.part().index() == 0;
         Client stores = new Client(vertx, first ? target.stores() : List.of(), target.storeAccess());
-        this.sampler = new ServerSampler(stores, first ? admin : null, first ? target.cluster() : null);
+        this.sampler = new ServerSampler(stores, first ? admin : null, first ? target.servers.cluster() : null);
         Loop.open(vertx, admin).every(Duration.ofSeconds(1), topology::refresh);
     }
 

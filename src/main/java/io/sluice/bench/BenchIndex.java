@@ -2,14 +2,14 @@ package io.sluice.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.bench.client.BulkAnswer;
-import io.sluice.bench.client.Client;
-import io.sluice.bench.client.Reply;
-import io.sluice.bench.client.Request;
 import io.sluice.bench.traffic.Listing;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.UpdateStream;
 import io.sluice.bench.traffic.Write;
+import io.sluice.client.BulkAnswer;
+import io.sluice.client.Client;
+import io.sluice.client.Reply;
+import io.sluice.client.Request;
 import io.sluice.common.Json;
 import java.io.IOException;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Report;
 import io.sluice.bench.measure.Results;
 import io.sluice.bench.measure.Timing;
+import io.sluice.client.NodeOptions;
 import io.sluice.launch.ClusterOptions;
 import io.sluice.launch.LocalCluster;
 import io.sluice.launch.Member;
@@ -57,7 +58,7 @@ public final class DemoCommand implements Callable<Integer> {
     private boolean run(LocalCluster cluster, Path directory)
             throws IOException, InterruptedException, ExecutionException {
         TargetOptions target = new TargetOptions();
-        target.clusterDirectory = directory;
+        target.servers = NodeOptions.of(directory);
         TrafficOptions traffic = new TrafficOptions();
         traffic.items = 10_000;
         traffic.shards = 4;

@@ -1,7 +1,7 @@
 package io.sluice.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.bench.client.Topology;
+import io.sluice.client.Topology;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.sluice.bench;
 
-import io.sluice.bench.client.Client;
+import io.sluice.client.Client;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.Future;

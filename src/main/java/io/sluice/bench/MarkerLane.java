@@ -1,9 +1,5 @@
 package io.sluice.bench;
 
-import io.sluice.bench.client.Client;
-import io.sluice.bench.client.Reply;
-import io.sluice.bench.client.Request;
-import io.sluice.bench.client.Topology;
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Timing;
@@ -11,6 +7,10 @@ import io.sluice.bench.traffic.Part;
 import io.sluice.bench.verify.Answer;
 import io.sluice.bench.verify.MarkerBoard;
 import io.sluice.bench.verify.WrongAnswer;
+import io.sluice.client.Client;
+import io.sluice.client.Reply;
+import io.sluice.client.Request;
+import io.sluice.client.Topology;
 import io.sluice.write.Routing;
 import io.vertx.core.Future;
 import java.io.IOException;

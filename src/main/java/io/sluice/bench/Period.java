@@ -1,12 +1,12 @@
 package io.sluice.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.bench.client.Request;
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Results;
 import io.sluice.bench.traffic.SearchStream;
 import io.sluice.bench.traffic.UpdateStream;
+import io.sluice.client.Request;
 import io.sluice.common.Json;
 import io.vertx.core.Future;
 import java.io.IOException;

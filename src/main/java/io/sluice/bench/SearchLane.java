@@ -1,10 +1,5 @@
 package io.sluice.bench;
 
-import io.sluice.bench.client.Client;
-import io.sluice.bench.client.Endpoint;
-import io.sluice.bench.client.Reply;
-import io.sluice.bench.client.Request;
-import io.sluice.bench.client.Topology;
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Timing;
@@ -13,6 +8,11 @@ import io.sluice.bench.traffic.Search;
 import io.sluice.bench.verify.Answer;
 import io.sluice.bench.verify.AnswerCheck;
 import io.sluice.bench.verify.WrongAnswer;
+import io.sluice.client.Client;
+import io.sluice.client.Endpoint;
+import io.sluice.client.Reply;
+import io.sluice.client.Request;
+import io.sluice.client.Topology;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,8 +1,5 @@
 package io.sluice.bench;
 
-import io.sluice.bench.client.BulkAnswer;
-import io.sluice.bench.client.Client;
-import io.sluice.bench.client.Reply;
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Timing;
@@ -10,6 +7,9 @@ import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.UpdateStream;
 import io.sluice.bench.traffic.Write;
 import io.sluice.bench.verify.Ledger;
+import io.sluice.client.BulkAnswer;
+import io.sluice.client.Client;
+import io.sluice.client.Reply;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.util.HashMap;

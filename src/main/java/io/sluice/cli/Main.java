@@ -12,6 +12,10 @@ import io.sluice.node.NodeCommand;
 import io.sluice.security.SecureCommand;
 import io.sluice.security.UserCommand;
 import io.sluice.store.StoreCommand;
+import io.sluice.tool.DrainCommand;
+import io.sluice.tool.StatusCommand;
+import io.sluice.tool.load.LoadCommand;
+import io.sluice.tool.verify.VerifyCommand;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -33,6 +37,10 @@ import picocli.CommandLine.ScopeType;
             UpCommand.class,
             DownCommand.class,
             StartCommand.class,
+            StatusCommand.class,
+            DrainCommand.class,
+            LoadCommand.class,
+            VerifyCommand.class,
             NodeCommand.class,
             CoordinatorCommand.class,
             SecureCommand.class,

@@ -245,6 +245,7 @@ class OfficialClientsIT {
             READ; GET; / /_metrics /i /i/_mapping /i/_settings /i/_analyze /_alias /_stats /_cluster/health
             READ; GET; /_nodes /_nodes/stats /_nodes/n/_drain /_cat/shards /_cat/segment_replication /_cat/indices
             READ; GET; /_cat/count /_cat/aliases /_cat/nodes /_cat/health /i/_doc/1 /i/_source/1
+            READ; GET; /_cluster/status /_status /_status/status.js /_status/status.css
             READ; HEAD; /i /i/_doc/1 /_alias/a
             READ; POST; /_mget /i/_search /i/_count /_msearch /_search/scroll /i/_search/point_in_time
             READ; DELETE; /_search/scroll /_search/point_in_time

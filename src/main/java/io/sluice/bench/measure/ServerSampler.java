@@ -1,9 +1,9 @@
 package io.sluice.bench.measure;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.bench.client.Client;
-import io.sluice.bench.client.Reply;
-import io.sluice.bench.client.Request;
+import io.sluice.client.Client;
+import io.sluice.client.Reply;
+import io.sluice.client.Request;
 import io.sluice.launch.LocalCluster;
 import io.sluice.launch.Member;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.sluice.bench.verify;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.bench.client.Reply;
+import io.sluice.client.Reply;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

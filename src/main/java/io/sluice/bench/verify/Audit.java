@@ -1,9 +1,9 @@
 package io.sluice.bench.verify;
 
-import io.sluice.bench.client.Client;
-import io.sluice.bench.client.Topology;
 import io.sluice.bench.traffic.Listing;
 import io.sluice.bench.traffic.Marketplace;
+import io.sluice.client.Client;
+import io.sluice.client.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,4 +1,4 @@
-package io.sluice.bench.client;
+package io.sluice.client;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.sluice.bench.client;
+package io.sluice.client;
 
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;

@@ -1,4 +1,4 @@
-package io.sluice.bench.client;
+package io.sluice.client;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;

@@ -1,4 +1,4 @@
-package io.sluice.bench.client;
+package io.sluice.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;

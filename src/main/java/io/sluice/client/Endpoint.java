@@ -1,4 +1,4 @@
-package io.sluice.bench.client;
+package io.sluice.client;
 
 import java.net.URI;
 import java.util.List;

@@ -1,0 +1,70 @@
+package io.sluice.tool.load;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The lines of a stream, plain or gzipped, in bounded memory. They stay bytes, so bad text spoils only its own line. */
+final class Lines {
+    static final int MAX_LINE_BYTES = 32 << 20;
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    private final InputStream in;
+    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private int start;
+    private int end;
+    private long number;
+
+    /** @param bytes null if the line is over {@link #MAX_LINE_BYTES} */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Line(long number, byte @Nullable [] bytes) {}
+
+    Lines(InputStream source) throws IOException {
+        InputStream raw = new BufferedInputStream(source, BUFFER_BYTES);
+        in = firstTwoBytes(raw) == GZIPInputStream.GZIP_MAGIC
+                ? new BufferedInputStream(new GZIPInputStream(raw, BUFFER_BYTES))
+                : raw;
+        int mark = firstTwoBytes(in);
+        if (mark == 0xFEFF || mark == 0xFFFE)
+            throw new IOException(
+                    "the input is UTF-16, and JSON Lines is UTF-8. Convert it with 'iconv -f UTF-16 -t UTF-8'");
+    }
+
+    /** Null at the end. */
+    @Nullable
+    Line next() throws IOException {
+        if (!fill()) return null;
+        ByteArrayOutputStream line = new ByteArrayOutputStream();
+        long length = 0;
+        for (boolean ended = false; !ended && fill(); ) {
+            int stop = start;
+            while (stop < end && buffer[stop] != '\n') stop++;
+            length += stop - start;
+            if (length <= MAX_LINE_BYTES) line.write(buffer, start, stop - start);
+            ended = stop < end;
+            start = stop + 1;
+        }
+        return new Line(++number, length <= MAX_LINE_BYTES ? line.toByteArray() : null);
+    }
+
+    private boolean fill() throws IOException {
+        if (start < end) return true;
+        start = 0;
+        try {
+            end = in.read(buffer);
+        } catch (IOException e) {
+            throw new IOException("cannot read the input past line " + number, e);
+        }
+        return end > 0;
+    }
+
+    private static int firstTwoBytes(InputStream stream) throws IOException {
+        stream.mark(2);
+        int both = stream.read() | stream.read() << Byte.SIZE;
+        stream.reset();
+        return both;
+    }
+}
