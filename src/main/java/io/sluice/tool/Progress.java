@@ -12,6 +12,8 @@ public final class Progress implements AutoCloseable {
     private long dueNanos = System.nanoTime();
     private boolean drawn;
 
+    /** Error Prone knows JDK 22 to 24, which gave a console even to a process without a terminal. */
+    @SuppressWarnings("SystemConsoleNull")
     public Progress() {
         Console console = System.console();
         terminal = console != null && console.isTerminal();
