@@ -100,7 +100,7 @@ final class PrimaryRole implements Takeover.Order {
 
     @Override
     public void awaitNews(long millis) {
-        copy().awaitRelease(millis);
+        copy().awaitRelease(highestTerm, millis);
     }
 
     private void takeAndHold() {
@@ -122,7 +122,7 @@ final class PrimaryRole implements Takeover.Order {
                 owner.term(),
                 won.records().size());
         Copy copy = copy();
-        Manifest base = copy.prepareForPromotion(owner.base().checkpoint());
+        Manifest base = copy.prepareForPromotion(owner.base().checkpoint(), () -> order() != null);
         try {
             Objects.requireNonNull(claimant)
                     .hold(new Claim(shard, owner.term(), owner.base(), base, copy.storage(), won.records()), opened -> {

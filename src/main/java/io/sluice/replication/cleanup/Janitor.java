@@ -72,7 +72,11 @@ public final class Janitor {
                 .toList());
         List<String> garbage = new ArrayList<>();
         keysByWriter.forEach((writer, keys) -> {
-            if (notRunning.contains(writer)) finishIfUnneeded(writer);
+            try {
+                if (notRunning.contains(writer)) finishIfUnneeded(writer);
+            } catch (CorruptDataException e) {
+                LOG.error("cannot clean up after writer {}: {}", writer, e.getMessage());
+            }
             Long sealSlot = finished.get(writer);
             if (sealSlot == null) return;
             keys.stream()

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,25 +80,27 @@ public final class Copy {
         return changes.await(() -> applied != null && applied.maxSeqNo() >= seqNo, millis);
     }
 
-    /** Waits for a hint that the shard's writer has released it. */
-    public void awaitRelease(long millis) {
-        changes.await(source::released, millis);
+    /** Waits for a hint that the shard's writer has released it in that term. */
+    public void awaitRelease(long term, long millis) {
+        changes.await(() -> source.released(term), millis);
     }
 
     /**
      * Brings the disk to the base of a term that this node has claimed, and returns its manifest. Throws if the disk
      * fails, or if a later checkpoint shows that the term is already over.
      */
-    public @Nullable Manifest prepareForPromotion(@Nullable Pointer base) {
+    public @Nullable Manifest prepareForPromotion(@Nullable Pointer base, BooleanSupplier wanted) {
         CheckpointId goal = base == null ? CheckpointId.NONE : base.id();
         if (base != null) aimAt(base);
         promoting = true;
         failures = 0;
-        changes.await(
-                () -> !open || failures >= FAILURES_TO_REPORT || (loader != null && !goal.isAfter(appliedId())),
-                Fibers.FOREVER);
+        BooleanSupplier over =
+                () -> !open || failures >= FAILURES_TO_REPORT || (loader != null && !goal.isAfter(appliedId()));
+        boolean abandoned = false;
+        // A short load is finished even if the order falls, since a release then spares the writer a seal.
+        while (!abandoned && !changes.await(over, MAX_RETRY_MILLIS)) abandoned = !wanted.getAsBoolean();
         promoting = false;
-        if (!open) throw new CancellationException("the copy was closed");
+        if (!open || abandoned) throw new CancellationException("the copy is no longer wanted as a primary");
         if (loader == null || goal.isAfter(appliedId()))
             throw new UncheckedIOException(new IOException("cannot load " + goal + ": " + failure));
         if (appliedId().isAfter(goal)) throw new CancellationException("a later term has published");

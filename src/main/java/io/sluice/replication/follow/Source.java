@@ -38,8 +38,8 @@ final class Source {
         return entry;
     }
 
-    boolean released() {
-        return entry != null && entry.released() && entry.term() == term;
+    boolean released(long ownerTerm) {
+        return entry != null && entry.released() && entry.term() == ownerTerm;
     }
 
     void onOwner(long ownerTerm, String ownerWriter) {

@@ -68,7 +68,7 @@ final class Hints {
 
     private SortedSet<String> followers() {
         SortedSet<String> nodes = new TreeSet<>();
-        writer.tenures().forEach(tenure -> nodes.addAll(tenure.roster().holders()));
+        writer.tenures().forEach(tenure -> nodes.addAll(tenure.roster().followers()));
         return nodes;
     }
 }

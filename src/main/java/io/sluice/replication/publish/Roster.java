@@ -24,13 +24,17 @@ final class Roster {
     static final long PROOF_LIFETIME_MILLIS = Freshness.LIMIT_MILLIS + 100;
 
     private static final long SILENCE_MILLIS = 3_000;
+    /** A node can be alive to the controller and cut off from this writer for good. It must not pin objects for ever. */
+    static final long ABANDON_MILLIS = 10 * 60_000;
+
     private static final long UNTIL_PUBLISHED = Long.MAX_VALUE;
 
     private record Heard(CopyReport report, CheckpointId oldestInUse, long at) {}
 
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Long> leavingUntil = new TreeMap<>();
-    private List<String> assigned = List.of();
+    private final Map<String, Long> assignedAt = new TreeMap<>();
+    private List<String> held = List.of();
     private List<String> wanted;
     private List<String> listed;
 
@@ -42,13 +46,18 @@ final class Roster {
 
     /** An absent node is dropped from the list, so that nobody waits for it, but its files are still kept. */
     void assign(List<String> copies, Predicate<String> alive, long now) {
-        assigned = copies;
-        wanted = copies.stream()
+        assignedAt.keySet().retainAll(copies);
+        copies.forEach(node -> assignedAt.putIfAbsent(node, now));
+        held = copies.stream()
+                .filter(node -> now - assignedAt.getOrDefault(node, now) < ABANDON_MILLIS
+                        || heardWithin(node, ABANDON_MILLIS, now))
+                .toList();
+        wanted = held.stream()
                 .filter(node -> alive.test(node) || heardWithin(node, SILENCE_MILLIS, now))
                 .sorted()
                 .toList();
         leavingUntil.values().removeIf(until -> until <= now);
-        heard.keySet().retainAll(holders());
+        heard.keySet().retainAll(followers());
     }
 
     boolean needsPublishing() {
@@ -85,9 +94,16 @@ final class Roster {
         return listed.contains(node) || leavingUntil.getOrDefault(node, now) > now;
     }
 
-    /** Every node that has or is getting a copy. */
-    SortedSet<String> holders() {
-        SortedSet<String> nodes = new TreeSet<>(assigned);
+    /** Every node that has or is getting a copy. One that was abandoned is still sent hints, and rejoins by answering. */
+    SortedSet<String> followers() {
+        SortedSet<String> nodes = holders();
+        nodes.addAll(assignedAt.keySet());
+        return nodes;
+    }
+
+    /** The nodes for which objects are kept. */
+    private SortedSet<String> holders() {
+        SortedSet<String> nodes = new TreeSet<>(held);
         nodes.addAll(listed);
         nodes.addAll(leavingUntil.keySet());
         return nodes;

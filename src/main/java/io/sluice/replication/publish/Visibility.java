@@ -40,7 +40,7 @@ final class Visibility {
             checkpoint.writeTo(request);
             // By then any proof of an earlier checkpoint has run out, so a silent copy either has this one or refuses.
             long deadline = publishedAt + Roster.PROOF_LIFETIME_MILLIS;
-            everywhere = CompletableFuture.allOf(roster.holders().stream()
+            everywhere = CompletableFuture.allOf(roster.followers().stream()
                     .map(copy -> node.fibers().run(() -> awaitCopy(copy, request.toBytes(), deadline)))
                     .toArray(CompletableFuture<?>[]::new));
         }
