@@ -3,6 +3,7 @@ package io.sluice.check;
 import io.sluice.check.history.HistoryFile;
 import io.sluice.check.load.Http;
 import io.sluice.check.load.Load;
+import io.sluice.security.SecurityOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,10 +27,14 @@ final class RecordCommand implements Callable<Integer> {
     @Option(names = "--out", required = true, description = "The file to write.")
     private Path out;
 
+    @Mixin
+    private SecurityOption security;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         load.validate();
-        List<Http> nodes = urls.stream().map(RecordCommand::node).toList();
+        Http.Session session = Http.Session.of(security.security());
+        List<Http> nodes = urls.stream().map(url -> node(url, session)).toList();
         try (HistoryFile history = new HistoryFile(out)) {
             Load clients = new Load(UUID.randomUUID().toString().substring(0, 8), history, nodes, load.shards);
             System.out.println("recording");
@@ -39,11 +44,11 @@ final class RecordCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static Http node(String url) {
-        Http.Answer root = new Http(url, url).get("/");
+    private static Http node(String url, Http.Session session) {
+        Http.Answer root = new Http(url, url, session).get("/");
         if (!root.ok())
             throw new IllegalStateException(
                     url + " does not answer: " + root.call().error());
-        return new Http(root.body().required("name").asText(), url);
+        return new Http(root.body().required("name").asText(), url, session);
     }
 }

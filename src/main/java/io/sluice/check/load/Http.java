@@ -5,6 +5,7 @@ import io.sluice.check.history.Event;
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.HistoryFile;
 import io.sluice.common.Json;
+import io.sluice.security.Security;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -13,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Times a request. It never sends a write twice, and never throws: a failure is a status. */
 public final class Http {
@@ -20,8 +22,20 @@ public final class Http {
     private static final Duration PATIENCE = Duration.ofSeconds(70);
 
     private static final int ERROR_CHARS = 300;
-    private static final HttpClient CLIENT =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    /** The connections, and the login that goes with each request if there is one. */
+    public record Session(HttpClient client, @Nullable String authorization) {
+        private static final Session PLAIN = new Session(builder().build(), null);
+
+        public static Session of(@Nullable Security security) {
+            if (security == null) return PLAIN;
+            return new Session(builder().sslContext(security.clientContext()).build(), security.authorization("admin"));
+        }
+
+        private static HttpClient.Builder builder() {
+            return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        }
+    }
 
     public record Answer(Call call, JsonNode body) {
         public boolean ok() {
@@ -32,12 +46,22 @@ public final class Http {
     private final String name;
     private final String url;
     private final Duration patience;
+    private final Session session;
 
     public Http(String name, String url) {
         this(name, url, PATIENCE);
     }
 
     public Http(String name, String url, Duration patience) {
+        this(name, url, patience, Session.PLAIN);
+    }
+
+    public Http(String name, String url, Session session) {
+        this(name, url, PATIENCE, session);
+    }
+
+    private Http(String name, String url, Duration patience, Session session) {
+        this.session = session;
         this.name = name;
         this.url = url;
         this.patience = patience;
@@ -52,14 +76,14 @@ public final class Http {
     }
 
     public Answer send(String method, String path, String body) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url + path.replace("|", "%7C")))
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path.replace("|", "%7C")))
                 .method(method, body.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(body))
                 .header("Content-Type", "application/json")
-                .timeout(patience)
-                .build();
+                .timeout(patience);
+        if (session.authorization() != null) request.header("Authorization", session.authorization());
         long start = HistoryFile.now();
         try {
-            var response = CLIENT.send(request, BodyHandlers.ofByteArray());
+            var response = session.client().send(request.build(), BodyHandlers.ofByteArray());
             long end = HistoryFile.now();
             JsonNode json = Json.MAPPER.readTree(response.body());
             return new Answer(new Call(name, start, end, response.statusCode(), error(json)), json);
