@@ -3,8 +3,6 @@ package io.sluice.node;
 import io.sluice.blob.s3.S3Options;
 import io.sluice.security.SecurityOption;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -84,14 +82,6 @@ public final class NodeCommand implements Callable<Integer> {
                 String.valueOf(Runtime.getRuntime().availableProcessors() + 16));
         Node node = new Node(this);
         Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
-        // The switches change while the cluster runs, so that every variant is measured warm.
-        Path switches = Path.of(System.getProperty("experiment.file", "experiment.properties"));
-        while (Files.exists(switches)) {
-            try (InputStream in = Files.newInputStream(switches)) {
-                System.getProperties().load(in);
-            }
-            Thread.sleep(500);
-        }
         Thread.currentThread().join();
         return 0;
     }

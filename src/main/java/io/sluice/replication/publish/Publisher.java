@@ -170,7 +170,7 @@ final class Publisher {
             manifests.add(Objects.requireNonNull(tenure.checkpoints().newest()).manifest());
         }
         Head next = head().next(logStart(), List.copyOf(entries.values()));
-        if (packsWritten > packsPublished && !Boolean.getBoolean("experiment.noEarlyHint")) hints.announcePacks(next);
+        if (packsWritten > packsPublished) hints.announcePacks(next);
         Moment sentAt = Moment.now(node.fibers());
         if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged())
                 instanceof Requests.Outcome.Won won)) {
@@ -194,9 +194,7 @@ final class Publisher {
         for (Tenure tenure : writer.tenures()) {
             Snapshot snapshot = ready.remove(tenure);
             if (snapshot == null) continue;
-            if (Boolean.getBoolean("experiment.objectPerShard")
-                    || packs.isEmpty()
-                    || packs.getLast().length() >= node.packBytes())
+            if (packs.isEmpty() || packs.getLast().length() >= node.packBytes())
                 packs.add(new Bundle(Keys.pack(writer.id(), packsWritten++)));
             written.put(tenure, tenure.checkpoints().writeInto(packs.getLast(), snapshot));
         }

@@ -52,7 +52,6 @@ final class WriterLog {
     private final NodeContext node;
     private final String writer;
     private final Requests requests;
-    private final Requests unhedged;
     private final Runnable onSealed;
     private final Signal wake;
 
@@ -69,7 +68,6 @@ final class WriterLog {
     WriterLog(NodeContext node, String writer, Requests requests, Runnable onSealed) {
         this.node = node;
         this.writer = writer;
-        this.unhedged = requests;
         this.requests = requests.hedged(new Hedging(0.05));
         this.onSealed = onSealed;
         this.wake = new Signal(node.fibers());
@@ -138,11 +136,8 @@ final class WriterLog {
             }
             uploading.add(slot);
             node.fibers().start(() -> upload(slot));
-            long interval = Math.round(Long.getLong("experiment.logMillis", INTERVAL_MILLIS)
-                    * node.bucket().budget().logStretch());
-            long toBeat = interval - Math.floorMod(node.fibers().wallMillis(), interval);
-            if (toBeat < interval / 2) toBeat += interval;
-            node.fibers().sleep(Boolean.getBoolean("experiment.sameBeat") ? toBeat : interval);
+            node.fibers()
+                    .sleep(Math.round(INTERVAL_MILLIS * node.bucket().budget().logStretch()));
         }
     }
 
@@ -160,8 +155,7 @@ final class WriterLog {
     private void upload(Slot slot) {
         try {
             byte[] bytes = node.fibers().call(new LogSlot(false, slot.items)::encode);
-            Requests.Outcome outcome = (Boolean.getBoolean("experiment.noHedging") ? unhedged : requests)
-                    .write(Keys.log(writer, slot.number), bytes, BlobStore.Condition.ABSENT);
+            Requests.Outcome outcome = requests.write(Keys.log(writer, slot.number), bytes, BlobStore.Condition.ABSENT);
             slot.stored = outcome instanceof Requests.Outcome.Won;
         } catch (CancellationException _) {
             return;
