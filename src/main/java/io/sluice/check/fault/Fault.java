@@ -46,18 +46,12 @@ final class Fault {
         this.over = over;
         nodes = rig.names(Role.NODE);
         coordinators = rig.names(Role.COORDINATOR);
-        copies = nodes.stream()
-                .map(node -> rig.admin(node).get("/_cat/shards?format=json"))
-                .filter(answer -> answer.ok())
-                .limit(1)
-                .flatMap(answer -> answer.body().valueStream())
-                .filter(copy -> copy.hasNonNull("node"))
-                .toList();
+        copies = table("shards").filter(copy -> copy.hasNonNull("node")).toList();
     }
 
     String inject(FaultKind kind) throws IOException, InterruptedException {
         String primary = holder("p");
-        String node = random.nextBoolean() ? primary : any(nodes);
+        String node = any(List.of(primary, primary, controller(), any(nodes)));
         return switch (kind) {
             case KILL -> killed(List.of(primary), _ -> {}, () -> hold(0, 8));
             case TERMINATE -> terminate(node);
@@ -281,6 +275,23 @@ final class Fault {
                 .map(copy -> copy.path("node").asText())
                 .toList();
         return any(holders.isEmpty() ? nodes : holders);
+    }
+
+    private String controller() {
+        return table("nodes")
+                .filter(row -> row.path("cluster_manager").asText().equals("*"))
+                .map(row -> row.path("name").asText())
+                .findFirst()
+                .orElse(nodes.getFirst());
+    }
+
+    /** The rows of a {@code _cat} table, from the first node that answers. */
+    private Stream<JsonNode> table(String name) {
+        return nodes.stream()
+                .map(node -> rig.admin(node).get("/_cat/" + name + "?format=json"))
+                .filter(answer -> answer.ok())
+                .limit(1)
+                .flatMap(answer -> answer.body().valueStream());
     }
 
     private static boolean is(JsonNode copy, String role) {

@@ -67,7 +67,7 @@ public final class Rig implements Closeable {
     }
 
     public long unfinishedUploads() {
-        return admin(STORE).get("/_admin/stats").body().required("uploads").asLong();
+        return store().get("/_admin/stats").body().required("uploads").asLong();
     }
 
     /** Records each process that has ended by itself, and starts it again. */
@@ -98,6 +98,7 @@ public final class Rig implements Closeable {
         return cluster.members(role).stream().map(Member::name).toList();
     }
 
+    /** A node, for questions that are not worth a long wait. */
     Http admin(String name) {
         return new Http(name, cluster.member(name).url(), ADMIN_PATIENCE);
     }
@@ -106,8 +107,7 @@ public final class Rig implements Closeable {
     void changeStoreRules(Consumer<List<String>> change) {
         synchronized (storeRules) {
             change.accept(storeRules);
-            var call = admin(STORE)
-                    .send("PUT", "/_admin/faults", "{\"rules\": " + storeRules + "}")
+            var call = store().send("PUT", "/_admin/faults", "{\"rules\": " + storeRules + "}")
                     .call();
             if (call.status() / 100 == 4)
                 throw new IllegalStateException("the store refuses " + storeRules + ": " + call);
@@ -119,6 +119,10 @@ public final class Rig implements Closeable {
         if (!proxies.isEmpty()) killAll();
         Runtime.getRuntime().removeShutdownHook(killOnExit);
         network.close();
+    }
+
+    private Http store() {
+        return new Http(STORE, cluster.member(STORE).url());
     }
 
     private void killAll() {

@@ -79,8 +79,14 @@ public sealed interface Event {
             long maxStalenessMillis,
             Map<String, Long> token) {}
 
-    /** An answer. {@code weight} is an aggregation: the sum of the matches' weights. */
-    record Search(Call call, Query query, List<View> views, long total, long weight, long stalenessMillis)
+    /**
+     * A search and its answer.
+     *
+     * @param call in which the checkpoints were chosen, which for a point in time is its opening
+     * @param readAt when the request for the hits was sent
+     * @param weight an aggregation: the sum of the matches' weights
+     */
+    record Search(Call call, long readAt, Query query, List<View> views, long total, long weight, long stalenessMillis)
             implements Event {}
 
     /** The final reading of everything, after the faults. {@code failure} is empty if the cluster recovered. */

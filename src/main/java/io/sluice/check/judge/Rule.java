@@ -7,6 +7,7 @@ public enum Rule {
     ONLY_SENT_WRITES(Promise.P1),
     NO_UNEXPLAINED_SEQ_NO(Promise.P1),
     REAL_TIME_ORDER(Promise.P1),
+    BULK_ORDER(Promise.P1),
     FOLLOWS_PREDECESSOR(Promise.P1),
     REFUSAL_HAS_CAUSE(Promise.P1),
     GET_SEES_LATEST(Promise.P1),

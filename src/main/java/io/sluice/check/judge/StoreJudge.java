@@ -67,21 +67,24 @@ record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits lim
         verdict.check(Rule.FRESH_ENOUGH, leastAge <= limit, search, "superseded at " + supersededAt);
         boolean bounded =
                 asked == 0 || (search.stalenessMillis() >= 0 && leastAge <= search.stalenessMillis() * Limits.MILLI);
-        verdict.check(
-                Rule.HONEST_AGE,
-                leastAge <= claimed && claimed <= limit && bounded,
-                search,
-                "superseded at " + supersededAt);
+        boolean pointInTime = search.readAt() != call.start();
+        if (!pointInTime)
+            verdict.check(
+                    Rule.HONEST_AGE,
+                    claimed >= 0 && leastAge <= claimed && claimed <= limit && bounded,
+                    search,
+                    "superseded at " + supersededAt);
+        else verdict.count("point_in_time_views");
         if (asked == 0)
             verdict.keepHighest("stalest_answer_ms", Math.max(0, call.start() - supersededAt) / Limits.MILLI);
 
         // Copies never go backward, so this one was at this checkpoint or an earlier one until the search began.
         Delete loss = timeline.firstLoss(view.checkpoint());
         boolean lost = loss != null
-                && limits.before(loss.time(), call.start())
+                && limits.before(loss.time(), search.readAt())
                 && timeline.wasLive(view.node(), supersededAt, loss.time());
         verdict.check(Rule.KEPT_FOR_LIVE_COPY, !lost, search, loss);
-        if (supersededAt + limits.grace() < call.start()) verdict.count("views_older_than_grace");
+        if (supersededAt + limits.grace() < search.readAt()) verdict.count("views_older_than_grace");
     }
 
     /** An answer leaves after its request was sent, and if that was to a paused node, after the node woke. */

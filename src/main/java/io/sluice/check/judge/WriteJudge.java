@@ -8,6 +8,9 @@ import io.sluice.check.history.Event.Get;
 import io.sluice.check.history.Event.Revision;
 import io.sluice.check.history.Event.Write;
 import io.sluice.check.judge.Ledger.Applied;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
     void judgeWrites() {
         ledger.ids().forEach(this::judgeHistory);
+        judgeBulks();
         for (Write write : ledger.writes()) {
             Call call = write.call();
             if (write.revision() != null) continue;
@@ -54,6 +58,20 @@ record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
     void judgeFailure(Call call) {
         verdict.check(Rule.DOCUMENTED_STATUS, call.status() <= 0 || call.status() == 429 || call.status() >= 500, call);
         if (call.status() == 500) verdict.count("internal_errors");
+    }
+
+    /** A bulk's items share their node and times, and are recorded in the order that they were sent. */
+    private void judgeBulks() {
+        Map<List<Object>, Write> lastItems = new HashMap<>();
+        for (Write item : ledger.writes()) {
+            Call call = item.call();
+            Revision revision = item.revision();
+            if (revision == null && call.status() != 429) continue;
+            Write earlier = lastItems.put(List.of(call.node(), call.start(), call.end()), item);
+            if (earlier == null || revision == null) continue;
+            Revision before = earlier.revision();
+            verdict.check(Rule.BULK_ORDER, before != null && before.seqNo() < revision.seqNo(), item, earlier);
+        }
     }
 
     private void judgeHistory(String id) {

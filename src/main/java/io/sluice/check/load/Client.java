@@ -15,6 +15,7 @@ import io.sluice.check.history.HistoryFile;
 import io.sluice.check.load.Http.Answer;
 import io.sluice.common.CheckpointId;
 import io.sluice.common.Json;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -132,29 +134,60 @@ final class Client {
                         .formatted(asked.getFirst().index(), token, numbers)
                 + (query.onlyNode() == null ? "" : "|_only_nodes:" + query.onlyNode())
                 + (query.maxStalenessMillis() == 0 ? "" : "&max_staleness=" + query.maxStalenessMillis() + "ms");
-        Answer answer = node.send(
-                "POST", path, """
-            {"size": 10000, "version": true, "seq_no_primary_term": true, "track_total_hits": true,
-             "query": %s, "aggs": {"weight": {"sum": {"field": "weight"}}}}""".formatted(query.large() ? "{\"match_all\": {}}" : "{\"term\": {\"large\": false}}"));
+        Answer answer = node.send("POST", path, searchBody(query).toString());
+        List<View> views = recordSearch(answer.call(), query, answer);
+        if (answer.ok()) {
+            Map<String, Long> seqNos = new TreeMap<>(query.token());
+            views.forEach(view -> seqNos.merge(view.shard(), view.maxSeqNo(), Math::max));
+            lastSeen = new Seen(answer.body().required("token").asText(), seqNos);
+        }
+        return answer.call();
+    }
+
+    /** Opens a point in time on a whole index and reads it later. It must answer as a search would have at its opening. */
+    void searchLater(Http node, List<Shard> all, Duration delay) {
+        Answer opened = node.send("POST", "/" + all.getFirst().index() + "/_search/point_in_time?keep_alive=20s", "");
+        if (!opened.ok()) return;
+        String id = opened.body().required("pit_id").asText();
+        LockSupport.parkNanos(delay.toNanos());
+        Query query = new Query(all.stream().map(Shard::name).toList(), null, false, 0, Map.of());
+        ObjectNode body = searchBody(query).set("pit", Json.object().put("id", id));
+        Answer answer = node.send("POST", "/_search?checkpoints=true", body.toString());
+        // A fault may lose the view.
+        if (answer.call().status() != 404) recordSearch(answer.ok() ? opened.call() : answer.call(), query, answer);
+        node.send(
+                "DELETE",
+                "/_search/point_in_time",
+                Json.object().put("pit_id", id).toString());
+    }
+
+    private static ObjectNode searchBody(Query query) {
+        ObjectNode body = Json.object()
+                .put("size", 10_000)
+                .put("version", true)
+                .put("seq_no_primary_term", true)
+                .put("track_total_hits", true);
+        body.withObject("/aggs/weight/sum").put("field", "weight");
+        if (!query.large()) body.withObject("/query/term").put("large", false);
+        return body;
+    }
+
+    private List<View> recordSearch(Call chosenIn, Query query, Answer answer) {
         JsonNode body = answer.body();
-        String uuid = asked.getFirst().name().split("\\.", -1)[0];
+        String uuid = query.shards().getFirst().split("\\.", -1)[0];
         List<View> views = body.path("checkpoints")
                 .valueStream()
                 .map(checkpoint -> view(uuid, checkpoint, body.at("/hits/hits")))
                 .toList();
         history.add(new Event.Search(
-                answer.call(),
+                chosenIn,
+                answer.call().start(),
                 query,
                 views,
                 body.at("/hits/total/value").asLong(),
                 body.at("/aggregations/weight/value").asLong(),
                 body.path("staleness_millis").asLong(-1)));
-        if (answer.ok()) {
-            Map<String, Long> seqNos = new TreeMap<>(query.token());
-            views.forEach(view -> seqNos.merge(view.shard(), view.maxSeqNo(), Math::max));
-            lastSeen = new Seen(body.required("token").asText(), seqNos);
-        }
-        return answer.call();
+        return views;
     }
 
     private View view(String uuid, JsonNode checkpoint, JsonNode hits) {
@@ -173,7 +206,7 @@ final class Client {
                 checkpoint.path("node").asText(),
                 id,
                 checkpoint.required("max_seq_no").asLong(),
-                checkpoint.required("age_millis").asLong(),
+                checkpoint.path("age_millis").asLong(-1),
                 digest);
     }
 

@@ -6,6 +6,7 @@ import io.sluice.check.history.Event.Change;
 import io.sluice.check.history.Event.Query;
 import io.sluice.check.history.Event.Revision;
 import io.sluice.check.load.Client.Seen;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Traffic {
     private static final int IDS_OF_EACH_KIND = 30;
     private static final int STALEST_VERSION_MILLIS = 20_000;
+    private static final int LONGEST_HOLD_MILLIS = 12_000;
 
     /** Every id that is ever written. */
     static final List<String> IDS = IntStream.range(0, IDS_OF_EACH_KIND)
@@ -64,6 +66,8 @@ final class Traffic {
             client.write(node, anyChange(random), refresh);
         } else if (draw < 900) {
             client.get(node, shard, any(IDS, random));
+        } else if (draw < 905) {
+            client.searchLater(node, busy, Duration.ofMillis(random.nextInt(LONGEST_HOLD_MILLIS)));
         } else {
             search(node, random);
         }

@@ -1,0 +1,29 @@
+package io.sluice.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A short run of the whole checker. */
+final class CheckIT {
+    @Test
+    void promisesHoldThroughFailovers(@TempDir Path directory) {
+        int exitCode = new CommandLine(new CheckCommand())
+                .registerConverter(Duration.class, text -> Duration.parse("PT" + text))
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(
+                        "--dir=" + directory,
+                        "--seed=1",
+                        "--duration=25s",
+                        "--nodes=3",
+                        "--shards=2",
+                        "--rate=60",
+                        "--faults=kill,zombie,move,hostile_store");
+
+        assertThat(exitCode).as("the verdict, which is printed above").isZero();
+    }
+}
