@@ -60,6 +60,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (traffic.part().count() > 1 && (search.raise != null || !(loadOnly || traffic.reuse))) {
             throw new IllegalArgumentException("--part needs --load-only or --reuse, and does not go with --find-max");
         }
+        search.validate();
         if (search.raise != null && recordFile != null)
             throw new IllegalArgumentException("--record does not go with --find-max");
         // A path that cannot be written should fail now, not after the run.
@@ -102,6 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
             ObjectNode step = steps.addObject().put("updates", rates.updates()).put("searches", rates.searches());
             missed.forEach(step.putArray("missed")::add);
             System.out.printf("%s%n%s%n%n", step, report.text());
+            step.set("report", report.json());
             found |= missed.isEmpty();
             if (missed.isEmpty() || !found) shown = report.json();
             factor = search.after(factor.getAsDouble(), missed.isEmpty());

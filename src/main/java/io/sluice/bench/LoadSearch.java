@@ -12,7 +12,6 @@ import picocli.CommandLine.Option;
 
 /** The search for the highest load within limits: it multiplies the load until one step misses, then halves the gap. */
 final class LoadSearch {
-    private static final double GROWTH = 1.5;
     private static final double PRECISION = 1.07;
     private static final double LOWEST = 1.0 / 64;
     private static final double HIGHEST = 1024;
@@ -27,6 +26,9 @@ final class LoadSearch {
             description = "Step to the highest load within the limits, raising: searches, or all traffic.")
     @Nullable
     Raise raise;
+
+    @Option(names = "--step-growth", description = "What each step multiplies the load by, until one misses.")
+    double growth = 1.5;
 
     @Option(names = "--step-warm-up", defaultValue = "10s", description = "The warm-up of each step but the first.")
     Duration stepWarmUp = Duration.ofSeconds(10);
@@ -52,6 +54,10 @@ final class LoadSearch {
     private double highestMet;
     private double lowestMissed = Double.POSITIVE_INFINITY;
 
+    void validate() {
+        if (!(growth > 1 && growth <= 10)) throw new IllegalArgumentException("--step-growth must be above 1, up to 10");
+    }
+
     /** The limits that a step missed. */
     List<String> missed(Results results) {
         List<String> missed = new ArrayList<>();
@@ -70,8 +76,8 @@ final class LoadSearch {
         if (met) highestMet = factor;
         else lowestMissed = factor;
         double next;
-        if (Double.isInfinite(lowestMissed)) next = factor * GROWTH;
-        else if (highestMet == 0) next = factor / GROWTH;
+        if (Double.isInfinite(lowestMissed)) next = factor * growth;
+        else if (highestMet == 0) next = factor / growth;
         else next = Math.sqrt(highestMet * lowestMissed);
         boolean done = lowestMissed <= highestMet * PRECISION || next < LOWEST || next > HIGHEST;
         return done ? OptionalDouble.empty() : OptionalDouble.of(next);

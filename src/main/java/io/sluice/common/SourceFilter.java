@@ -61,6 +61,8 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     /** Filters a stored source. The caller checks {@link #enabled} first. */
     public byte[] apply(byte[] source) {
         if (includes.isEmpty() && excludes.isEmpty()) return source;
+        byte[] quick = TopLevelMembers.filter(source, includes, excludes);
+        if (quick != null) return quick;
         return RawJson.object(keptMembers(RawJson.of(source), "", includes.isEmpty()))
                 .toBytes();
     }

@@ -29,6 +29,10 @@ final class Exchange {
     private static final long STALL_MILLIS = 30_000;
     private static final byte[] NO_BODY = new byte[0];
 
+    /** Made once, since in an overload most of a node's answers are this. */
+    private static final RestResponse TOO_BUSY =
+            Presentation.PLAIN.render(SluiceException.rejected("too busy: this node has more searches than it can take"));
+
     /** What all exchanges of one server share. With no authenticator, everybody is an admin. */
     record Services(
             Router router,
@@ -45,6 +49,7 @@ final class Exchange {
 
     private final Services services;
     private final Context context;
+    private final LoopBacklog backlog;
     private final HttpServerRequest http;
     private final long startNanos = System.nanoTime();
     private Stage stage = Stage.READING;
@@ -57,7 +62,8 @@ final class Exchange {
     private volatile boolean clientLeft;
     private volatile @Nullable CompletableFuture<?> cancellable;
 
-    Exchange(Services services, Context context, HttpServerRequest http) {
+    Exchange(Services services, Context context, LoopBacklog backlog, HttpServerRequest http) {
+        this.backlog = backlog;
         this.services = services;
         this.context = context;
         this.http = http;
@@ -98,6 +104,10 @@ final class Exchange {
                         "security_exception",
                         "[" + route.name() + "] needs the " + route.role() + " role, and this user has the " + role
                                 + " role");
+            }
+            if (route.hasRoom() != null && !(backlog.admits() && route.hasRoom().getAsBoolean())) {
+                answer(TOO_BUSY);
+                return;
             }
             checkParameters(route, head);
             head.params().putAll(found.variables());

@@ -116,6 +116,8 @@ public final class RestServer implements AutoCloseable {
                 .setAcceptBacklog(4096)
                 .setTcpKeepAlive(true)
                 .setHttp2ClearTextEnabled(false)
+                .setPerFrameWebSocketCompressionSupported(false)
+                .setPerMessageWebSocketCompressionSupported(false)
                 .setMaxInitialLineLength(16 << 10)
                 .setMaxHeaderSize(16 << 10)
                 .setMaxChunkSize(64 << 10)
@@ -128,17 +130,18 @@ public final class RestServer implements AutoCloseable {
     }
 
     private Future<?> listen(Context context, HttpServerOptions options, SocketAddress address) {
+        LoopBacklog backlog = new LoopBacklog(task -> context.runOnContext(_ -> task.run()), System::nanoTime);
         return context.owner()
                 .createHttpServer(options)
-                .requestHandler(request -> handle(context, request))
+                .requestHandler(request -> handle(context, backlog, request))
                 .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure))
                 .listen(address)
                 .onSuccess(listeners::add);
     }
 
-    private void handle(Context context, HttpServerRequest request) {
+    private void handle(Context context, LoopBacklog backlog, HttpServerRequest request) {
         if (!"/_ready".equals(request.path())) {
-            new Exchange(services, context, request).start();
+            new Exchange(services, context, backlog, request).start();
             return;
         }
         // A load balancer has no password, and the answer tells it nothing else.

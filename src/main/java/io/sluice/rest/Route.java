@@ -1,5 +1,7 @@
 package io.sluice.rest;
 
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import io.sluice.security.Role;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,9 +20,10 @@ import java.util.concurrent.CompletableFuture;
  * @param name its label in metrics
  * @param params the query parameters that it takes. Any other is refused before the handler runs.
  * @param takesBody whether it takes a body. One that would be ignored is refused.
+ * @param hasRoom null unless overload refuses its requests before they are read
  */
 public record Route(
-        String name, Role role, List<Address> addresses, Set<String> params, boolean takesBody, Handler handler) {
+        String name, Role role, List<Address> addresses, Set<String> params, boolean takesBody, @Nullable BooleanSupplier hasRoom, Handler handler) {
 
     /** A method and a path, in which <code>{name}</code> stands for one segment. A literal segment outranks it. */
     public record Address(String method, String path) {}
@@ -45,6 +48,7 @@ public record Route(
         private final List<Address> addresses = new ArrayList<>();
         private final Set<String> params = new HashSet<>();
         private boolean takesBody;
+        private @Nullable BooleanSupplier hasRoom;
 
         private Builder(String name, Role role) {
             this.name = name;
@@ -73,8 +77,14 @@ public record Route(
             return this;
         }
 
+        /** Its requests get a 429, unread, while there is no room for them or the network thread is behind. */
+        public Builder shedUnless(BooleanSupplier room) {
+            hasRoom = room;
+            return this;
+        }
+
         public Route to(Handler handler) {
-            return new Route(name, role, List.copyOf(addresses), Set.copyOf(params), takesBody, handler);
+            return new Route(name, role, List.copyOf(addresses), Set.copyOf(params), takesBody, hasRoom, handler);
         }
     }
 }

@@ -35,9 +35,6 @@ public final class SearchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SearchService.class);
     private static final Duration SWEEP = Duration.ofMillis(250);
 
-    /** Past this queue delay, another node's copy may be quicker than this node's own. */
-    private static final long BACKLOG_NANOS = 10_000_000;
-
     private final Lanes lanes = Lanes.forProcessors(Runtime.getRuntime().availableProcessors());
 
     /** Two threads, so that closing a view's files never delays a hedge. */
@@ -61,7 +58,7 @@ public final class SearchService implements AutoCloseable {
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
         Peers peers = new Peers(cluster, transport, local, meters);
         CopyChooser chooser =
-                new CopyChooser(cluster, copies, peers, () -> lanes.cheap().delayNanos() > BACKLOG_NANOS);
+                new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
         this.answers = new Answers(new Gatherer(chooser, peers), catalog, schemas, lanes.costly());
         this.fixedViews = new FixedViews(cluster, transport, answers, peers);
         RemoteSearcher.offer(local, transport, bodies);
@@ -95,6 +92,11 @@ public final class SearchService implements AutoCloseable {
                 period.toNanos(),
                 period.toNanos(),
                 TimeUnit.NANOSECONDS);
+    }
+
+    /** Whether this node has room for one more search. It is cheap to ask. */
+    public boolean admits() {
+        return lanes.cheap().admits();
     }
 
     public SearchBodies bodies() {

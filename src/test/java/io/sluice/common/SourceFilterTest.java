@@ -1,5 +1,8 @@
 package io.sluice.common;
 
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -31,6 +34,29 @@ class SourceFilterTest {
         SourceFilter filter = Objects.requireNonNull(SourceFilter.fromParameters(null, includes, excludes));
         byte[] kept = filter.apply(SOURCE.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
         assertThat(new String(kept, StandardCharsets.UTF_8)).isEqualTo(expected.replace('\'', '"'));
+    }
+
+    /** A pattern with a star that matches nothing forces the general path, which parses the source. */
+    @Test
+    void plainNamesKeepWhatParsingKeeps() {
+        Random random = new Random(1);
+        List<String> names = List.of("a", "b", "a.b", "ab", "", ".", "é", "q\\\"", "\\u0063");
+        List<String> values = List.of(
+                "1", "-1.5e3", "null", "true", "''", "'}'", "'\\\\'", "'a long text, with \\' and é and \\\\\\' in it]'",
+                "[]", "{}", "[ 1 , [ '] ' ] , { 'a' : '{' } ]", "{'a':{'b':2},'b':'\\\\'}");
+        for (int round = 0; round < 5_000; round++) {
+            String gap = List.of("", " ", "\r\n\t").get(random.nextInt(3));
+            byte[] source = names.stream()
+                    .filter(_ -> random.nextInt(3) == 0)
+                    .map(name -> "'" + name + "'" + gap + ":" + gap + values.get(random.nextInt(values.size())))
+                    .collect(Collectors.joining(gap + "," + gap, "{" + gap, gap + "}"))
+                    .replace('\'', '"')
+                    .getBytes(StandardCharsets.UTF_8);
+            List<String> includes = Stream.of("a", "b", "c", "").filter(_ -> random.nextBoolean()).toList();
+            String excluded = List.of("a", "ab", "z").get(random.nextInt(3));
+            assertThat(Json.parse(new SourceFilter(true, includes, List.of(excluded)).apply(source)))
+                    .isEqualTo(Json.parse(new SourceFilter(true, includes, List.of(excluded, "none*")).apply(source)));
+        }
     }
 
     @Test

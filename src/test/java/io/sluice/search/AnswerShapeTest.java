@@ -89,7 +89,7 @@ class AnswerShapeTest {
         for (String body : List.of(
                 "{'query':{'range':{'listed':{'lt':'now'}}}}",
                 "{'aggs':{'a':{'date_range':{'field':'listed','ranges':[{'to':'now'}]}}}}")) {
-            for (int i = 0; i < 2; i++) primary.search("preference=_primary", body);
+            for (int i = 0; i < 3; i++) primary.search("preference=_primary", body);
         }
         assertThat(primary.results("cached")).isZero();
     }

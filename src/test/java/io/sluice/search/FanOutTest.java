@@ -117,8 +117,7 @@ class FanOutTest {
     @Test
     void anExactCopyThatIsStaleRefusesEvenWhatItHasCached() {
         String exact = "preference=_shards:0|_only_nodes:a1";
-        client.search(exact, "");
-        client.search(exact, "");
+        for (int i = 0; i < 3; i++) client.search(exact, "");
         assertThat(rig.node("a1").results("cached")).isOne();
         age(12_400, "a1");
         assertFails(

@@ -1,5 +1,6 @@
 package io.sluice.search;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -52,7 +53,10 @@ class RandomSearchTest {
             rig = opened;
             for (int id = 0; id < ITEMS; id++) rig.shards.get(id % SHARDS).put("" + id, item());
             // Few enough that each comes back on later checkpoints, when the caches hold its past.
-            List<String> queries = Stream.generate(() -> query(2)).limit(12).toList();
+            List<String> queries = Stream.concat(
+                            Stream.generate(() -> query(2)).limit(10),
+                            Stream.generate(this::narrowQuery).limit(10))
+                    .toList();
             for (int round = 0; round < 8; round++) {
                 rig.publish();
                 for (String query : queries) check(query);
@@ -62,6 +66,22 @@ class RandomSearchTest {
                     else rig.shards.get(id % SHARDS).put("" + id, item());
                 }
             }
+        }
+    }
+
+    /** The term is too common for a shortlist in the first shard, and rare in the others. */
+    @Test
+    void listedAndScannedShardsShareOneCollector() throws IOException {
+        random = new Random(3);
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < 18_000; id++) {
+                ObjectNode item = (ObjectNode) Json.parse(item().getBytes(StandardCharsets.UTF_8));
+                rig.shards.get(id < 17_000 ? 0 : id % SHARDS).put("" + id, item.put("sold", true).toString());
+            }
+            rig.publish();
+            for (int i = 0; i < 6; i++)
+                check("{'bool':{'must':%s,'filter':{'term':{'sold':true}}}}".formatted(query(0)));
         }
     }
 
@@ -106,7 +126,7 @@ class RandomSearchTest {
                         unsoldOnly ? ",'post_filter':{'term':{'sold':false}}" : "",
                         minScore > 0 ? ",'min_score':" + minScore : "");
         List<Match> page = matches.stream().skip(from).limit(size).toList();
-        for (int repeat = 0; repeat < 2; repeat++) {
+        for (int repeat = 0; repeat < 3; repeat++) {
             JsonNode hits = node.search(where, body).path("hits");
             assertThat(hits.at("/total/value").asInt()).as(body).isEqualTo(Math.min(limit, matches.size()));
             assertThat(hits.at("/total/relation").asText()).as(body).isEqualTo(matches.size() > limit ? "gte" : "eq");
@@ -368,6 +388,29 @@ class RandomSearchTest {
             case 5 -> "{'bool':{'should':[%s,%s]}}".formatted(query(depth - 1), query(depth - 1));
             case 6 -> "{'bool':{'must':%s,'must_not':%s}}".formatted(query(depth - 1), query(0));
             default -> "{'bool':{'must':%s,'filter':%s}}".formatted(query(depth - 1), query(depth - 1));
+        };
+    }
+
+    /** One that requires a term, in any of the places where it can, and so is answered from a shortlist. */
+    private String narrowQuery() {
+        String term = pick(List.of(
+                "{'term':{'tags':'t%d'}}".formatted(random.nextInt(31)),
+                "{'term':{'brand':'%s'}}".formatted(pick(BRANDS)),
+                "{'terms':{'tags':['t%d','t1','t2']}}".formatted(random.nextInt(30)),
+                "{'ids':{'values':['%d','%d','7']}}".formatted(random.nextInt(ITEMS), random.nextInt(ITEMS))));
+        String text = pick(List.of(
+                query(1),
+                "{'match':{'title':{'query':'%s','operator':'and'}}}".formatted(words(2)),
+                "{'match_phrase':{'title':'%s'}}".formatted(words(2)),
+                "{'multi_match':{'query':'%s','fields':['title^3','tags']}}".formatted(words(3))));
+        return switch (random.nextInt(8)) {
+            case 0 -> term;
+            case 1 -> "{'bool':{'filter':[%s,%s],'must_not':%s}}".formatted(query(1), term, query(0));
+            case 2 -> "{'bool':{'must':[%s,%s],'should':%s}}".formatted(term, text, query(0));
+            case 3 -> "{'bool':{'should':%s,'filter':%s}}".formatted(text, term);
+            case 4 -> "{'bool':{'must':{'bool':{'must':%s,'filter':%s}},'filter':%s}}".formatted(text, term, query(0));
+            case 5 -> "{'bool':{'must':{'bool':{'must_not':%s}},'filter':{'bool':{'must':%s}}}}".formatted(text, term);
+            default -> "{'bool':{'must':%s,'filter':[{'term':{'sold':true}},%s,%s]}}".formatted(text, term, query(0));
         };
     }
 

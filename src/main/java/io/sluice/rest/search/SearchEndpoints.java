@@ -32,6 +32,7 @@ public final class SearchEndpoints {
                 .params(BodyParameters.ALL)
                 .params("scroll")
                 .body()
+                .shedUnless(searches.service()::admits)
                 .to(this::search));
         routes.add(Route.named("count", Role.READ)
                 .on("GET POST", "/_count", "/{index}/_count")
@@ -39,6 +40,7 @@ public final class SearchEndpoints {
                 .params(BodyParameters.QUERY_STRING)
                 .params("min_score")
                 .body()
+                .shedUnless(searches.service()::admits)
                 .to(this::count));
         routes.add(Route.named("msearch", Role.READ)
                 .on("GET POST", "/_msearch", "/{index}/_msearch")
@@ -46,6 +48,7 @@ public final class SearchEndpoints {
                 .params(SearchParameters.PER_REQUEST)
                 .params("max_concurrent_searches")
                 .body()
+                .shedUnless(searches.service()::admits)
                 .to(request -> new MultiSearch(searches, request).run()));
         return routes;
     }

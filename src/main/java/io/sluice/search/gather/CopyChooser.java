@@ -7,7 +7,7 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.shard.Freshness;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,19 +19,22 @@ public final class CopyChooser {
     /** Added to the tier of a copy that will probably not answer. */
     private static final int DOUBTFUL = 10;
 
+    /** Past this delay in its queue, a node looks for a replica that would be quicker than its own copy. */
+    private static final long BACKLOG_NANOS = 10_000_000;
+
     private final ClusterView cluster;
     private final LocalCopies copies;
     private final Peers peers;
-    private final BooleanSupplier localBacklog;
+    private final LongSupplier localDelayNanos;
 
     /** A lower tier is better, whatever the cost. */
     record Choice(Peer peer, int tier) {}
 
-    public CopyChooser(ClusterView cluster, LocalCopies copies, Peers peers, BooleanSupplier localBacklog) {
+    public CopyChooser(ClusterView cluster, LocalCopies copies, Peers peers, LongSupplier localDelayNanos) {
         this.cluster = cluster;
         this.copies = copies;
         this.peers = peers;
-        this.localBacklog = localBacklog;
+        this.localDelayNanos = localDelayNanos;
     }
 
     /**
@@ -65,7 +68,28 @@ public final class CopyChooser {
                 bestCost = cost;
             }
         }
-        return best;
+        if (best == null || !best.peer().name.equals(cluster.localNode()) || !preference.letsReplicasRelieve()) return best;
+        long delayNanos = localDelayNanos.getAsLong();
+        Choice relief = delayNanos > BACKLOG_NANOS ? quickerReplica(target, search, layout, assignment, delayNanos) : null;
+        return relief != null ? relief : best;
+    }
+
+    /** It must be much quicker. When every node is behind, passing searches around only adds to the work. */
+    private @Nullable Choice quickerReplica(
+            Target target, Search search, Layout layout, Layout.Assignment assignment, long delayNanos) {
+        long now = System.nanoTime();
+        Peer quickest = null;
+        double leastWait = delayNanos / 2.0;
+        for (String node : assignment.copies()) {
+            if (node.equals(cluster.localNode()) || node.equals(assignment.primary()) || target.tried(node)) continue;
+            Peer peer = peers.get(node);
+            double wait = peer.expectedNanos(now);
+            if (wait < leastWait && looksWell(peer, target.shard(), layout, assignment, now)) {
+                quickest = peer;
+                leastWait = wait;
+            }
+        }
+        return quickest == null ? null : new Choice(quickest, search.preference().tier(quickest.name, false, false));
     }
 
     private boolean servesHere(ShardRef shard, Search search) {
@@ -86,7 +110,7 @@ public final class CopyChooser {
         // The shard is left out of the hash, so that shards with the same replicas share one call.
         if (preference.kind() == Preference.Kind.STICKY)
             return (double) BitMixer.mix64((long) preference.text().hashCode() << 32 ^ peer.name.hashCode());
-        if (local && !localBacklog.getAsBoolean()) return -2;
+        if (local) return -2;
         // The jitter keeps every gatherer from turning to the same node at once.
         return called.contains(peer)
                 ? -1

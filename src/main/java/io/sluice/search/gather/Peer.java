@@ -75,6 +75,11 @@ final class Peer {
         return (FLOOR_NANOS + recentNanos(now)) * (1 + outstanding) + (owesPing ? (double) (now - owedSince) : 0);
     }
 
+    /** How long one more cheap call would take, allowing for calls whose delay has not been measured yet. */
+    synchronized double expectedNanos(long now) {
+        return recentNanos(now) + FLOOR_NANOS * (1 + outstanding) + (owesPing ? (double) (now - owedSince) : 0);
+    }
+
     /** How long a call may take before it counts as slow. */
     synchronized long slowNanos(boolean wide) {
         return Math.max(MIN_SLOW_NANOS, (long) (wide ? 3 * wideNanos : 4 * narrowNanos));

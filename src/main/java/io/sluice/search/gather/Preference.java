@@ -101,6 +101,11 @@ public record Preference(Set<Integer> shards, Kind kind, List<String> nodes, Str
         return kind == Kind.LOCAL ? Math.max(1, tier) : tier;
     }
 
+    /** Whether a node that is behind may pass its own copy's searches to another replica. */
+    boolean letsReplicasRelieve() {
+        return kind == Kind.REPLICA_FIRST || kind == Kind.REPLICA || kind == Kind.LOCAL;
+    }
+
     private boolean names(String node, boolean local) {
         return Wildcards.matchesAny(nodes, node) || (local && nodes.contains("_local"));
     }

@@ -56,7 +56,8 @@ final class HitFinder {
     Matches find(int countLimit) throws IOException {
         if (request.window() == 0) return new Matches(count(countLimit), Float.NaN, List.of());
         if (plan.collapse != null) return matches(count(countLimit), collapsed(plan.collapse));
-        TopDocs top = top(collector(Math.max(0, countLimit)));
+        // A collector that has counted enough prepares to skip, which is wasted on matches that are already listed.
+        TopDocs top = top(collector(group.isShortlisted(plan.hitQuery) ? Integer.MAX_VALUE : Math.max(0, countLimit)));
         return matches(
                 top.totalHits.value(),
                 Arrays.stream(top.scoreDocs).map(doc -> hit(doc, null)).toList());
@@ -72,8 +73,14 @@ final class HitFinder {
             }
         };
         // The counter asks the weight about each segment, so it must see the shard's own segments, not renumbered ones.
-        for (ShardScanner shard : group.shards) shard.scan(plan.hitQuery, counter);
-        return counter.getTotalHits();
+        long listed = 0;
+        for (ShardScanner shard : group.shards) {
+            if (listed + counter.getTotalHits() > limit) break;
+            Shortlist few = shard.shortlist(plan.hitQuery);
+            if (few == null) shard.scan(plan.hitQuery.whole, counter);
+            else listed += few.size();
+        }
+        return listed + counter.getTotalHits();
     }
 
     private TopDocs top(TopDocsCollector<?> collector) throws IOException {
@@ -169,7 +176,7 @@ final class HitFinder {
         for (ShardScanner shard : group.shards) {
             ScoreDoc[] own =
                     scores.stream().filter(doc -> doc.shardIndex == shard.rank).toArray(ScoreDoc[]::new);
-            if (own.length > 0) TopFieldCollector.populateScores(own, shard, plan.hitQuery);
+            if (own.length > 0) TopFieldCollector.populateScores(own, shard, plan.hitQuery.whole);
         }
         return IntStream.range(0, hits.size())
                 .mapToObj(i -> hits.get(i).withScore(scores.get(i).score))

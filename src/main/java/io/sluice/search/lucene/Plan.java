@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.request.SortKey;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
@@ -28,10 +29,10 @@ final class Plan {
     final Schema schema;
 
     /** What aggregations count. */
-    final Query query;
+    final Conjunction query;
 
     /** That and the post filter. */
-    final Query hitQuery;
+    final Conjunction hitQuery;
 
     /** What global aggregations count: all that the alias shows. */
     final Query everything;
@@ -52,13 +53,21 @@ final class Plan {
         JsonNode aliasFilter =
                 index.filter() == null ? null : Json.parse(index.filter().getBytes(StandardCharsets.UTF_8));
         this.everything = compile(aliasFilter);
-        this.query = scoringAtLeast(request.minScore(), filtered(compile(request.query()), aliasFilter));
-        this.hitQuery = filtered(query, request.postFilter());
+        Query counted = scoringAtLeast(request.minScore(), filtered(compile(request.query()), aliasFilter));
+        this.hitQuery = new Conjunction(filtered(counted, request.postFilter()), needsScores(request));
+        this.query = request.postFilter() == null ? hitQuery : new Conjunction(counted, false);
         this.sort = request.sort().stream()
                 .map(key -> SortColumn.of(key, schema, this::now))
                 .toList();
         this.collapse = request.collapse() == null ? null : collapseField(request.collapse(), schema);
         this.renderer = new HitRenderer(index.name(), request, schema, collapse);
+    }
+
+    private static boolean needsScores(SearchRequest request) {
+        return request.window() > 0
+                && (request.sort().isEmpty()
+                        || request.trackScores()
+                        || request.sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE)));
     }
 
     private Query compile(@Nullable JsonNode json) {

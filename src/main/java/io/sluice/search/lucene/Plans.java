@@ -19,18 +19,18 @@ final class Plans {
                 .executor(Runnable::run)
                 .maximumWeight(maxBytes)
                 .weigher((Key key, Plan plan) -> (int) Math.min(
-                        Integer.MAX_VALUE, 2L * key.body().memoryBytes() + RamUsageEstimator.sizeOf(plan.hitQuery)))
+                        Integer.MAX_VALUE, 2L * key.body().memoryBytes() + RamUsageEstimator.sizeOf(plan.hitQuery.whole)))
                 .build();
     }
 
     /** The index carries the schema's own mapping version. */
     Plan of(Task task, IndexRef index, Schema schema) {
-        Plan plan = cache.getIfPresent(new Key(task.body(), index));
+        Plan plan = task.body().repeats() ? cache.getIfPresent(new Key(task.body(), index)) : null;
         return plan != null ? plan : new Plan(task.body().request(), index, schema, task.nowMillis());
     }
 
     /** Call it once the plan has run, since only then is it known whether its aggregations read the clock. */
     void remember(Task task, IndexRef index, Plan plan) {
-        if (!plan.usesClock()) cache.asMap().putIfAbsent(new Key(task.body(), index), plan);
+        if (task.body().repeats() && !plan.usesClock()) cache.asMap().putIfAbsent(new Key(task.body(), index), plan);
     }
 }

@@ -34,19 +34,29 @@ final class ShardGroup implements Closeable {
                         shards.stream().map(ShardScanner::getIndexReader).toArray(IndexReader[]::new), false);
     }
 
-    void scan(Query query, Collector collector) throws IOException {
+    void scan(Conjunction query, Collector collector) throws IOException {
         if (combined == null) {
             shards.getFirst().scan(query, collector);
             return;
         }
-        Iterator<LeafReaderContext> renumbered = combined.leaves().iterator();
-        Collector shared = new FilterCollector(collector) {
-            @Override
-            public LeafCollector getLeafCollector(LeafReaderContext segment) throws IOException {
-                return in.getLeafCollector(renumbered.next());
-            }
-        };
-        for (ShardScanner shard : shards) shard.scan(query, shared);
+        List<LeafReaderContext> remaining = combined.leaves();
+        for (ShardScanner shard : shards) {
+            List<LeafReaderContext> renumbered = remaining;
+            shard.scan(query, new FilterCollector(collector) {
+                @Override
+                public LeafCollector getLeafCollector(LeafReaderContext segment) throws IOException {
+                    return in.getLeafCollector(renumbered.get(segment.ord));
+                }
+            });
+            remaining = remaining.subList(shard.getLeafContexts().size(), remaining.size());
+        }
+    }
+
+    boolean isShortlisted(Conjunction query) throws IOException {
+        for (ShardScanner shard : shards) {
+            if (shard.shortlist(query) == null) return false;
+        }
+        return true;
     }
 
     ShardScanner shardOf(int doc) {

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -15,11 +16,29 @@ final class ShardScanner extends IndexSearcher {
 
     final int rank;
     private final Pulse pulse;
+    private @Nullable Conjunction listedFor;
+    private @Nullable Shortlist shortlist;
 
     ShardScanner(int rank, DirectoryReader reader, Pulse pulse) {
         super(reader);
         this.rank = rank;
         this.pulse = pulse;
+    }
+
+    /** Null if the query may have many matches here. The last answer is remembered. */
+    @Nullable
+    Shortlist shortlist(Conjunction query) throws IOException {
+        if (!query.equals(listedFor)) {
+            shortlist = Shortlist.of(query, this, pulse);
+            listedFor = query;
+        }
+        return shortlist;
+    }
+
+    void scan(Conjunction query, Collector collector) throws IOException {
+        Shortlist few = shortlist(query);
+        if (few == null) scan(query.whole, collector);
+        else few.replay(collector, pulse);
     }
 
     void scan(Query query, Collector collector) throws IOException {

@@ -15,6 +15,7 @@ public final class SearchBody {
     private final byte[] bytes;
     private final int hash;
     private final SearchRequest request;
+    private volatile boolean repeats;
 
     /** Parses it. {@link SearchBodies} does so once for a body that repeats. */
     public SearchBody(byte[] bytes) {
@@ -38,6 +39,15 @@ public final class SearchBody {
 
     public SearchRequest request() {
         return request;
+    }
+
+    /** Whether it has come more than once lately, so that what is made from it is worth keeping. */
+    public boolean repeats() {
+        return repeats;
+    }
+
+    void cameAgain() {
+        repeats = true;
     }
 
     /** An estimate, for the caches that hold it. */

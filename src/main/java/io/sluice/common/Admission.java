@@ -1,4 +1,4 @@
-package io.sluice.search.serve;
+package io.sluice.common;
 
 import java.time.Duration;
 
@@ -6,21 +6,21 @@ import java.time.Duration;
  * Decides whether a queue takes more work. A burst or a pause may queue freely. Once the queue has stood for a second, work is
  * refused whenever the oldest waiting task is past the target, so what is taken is still answered in good time. Not thread-safe.
  */
-final class Admission {
+public final class Admission {
     private static final long PATIENCE_NANOS = 1_000_000_000;
 
     private final long targetNanos;
     private long lastShortNanos;
     private long sheddingUntilNanos;
 
-    Admission(Duration target, long nowNanos) {
+    public Admission(Duration target, long nowNanos) {
         this.targetNanos = target.toNanos();
         this.lastShortNanos = nowNanos;
         this.sheddingUntilNanos = nowNanos;
     }
 
     /** The delay is how long the oldest waiting task has waited, or zero if there is none. */
-    boolean admits(long delayNanos, long nowNanos) {
+    public boolean admits(long delayNanos, long nowNanos) {
         if (delayNanos <= targetNanos) {
             lastShortNanos = nowNanos;
             return true;
