@@ -55,7 +55,8 @@ final class LoadSearch {
     private double lowestMissed = Double.POSITIVE_INFINITY;
 
     void validate() {
-        if (!(growth > 1 && growth <= 10)) throw new IllegalArgumentException("--step-growth must be above 1, up to 10");
+        if (!(growth > 1 && growth <= 10))
+            throw new IllegalArgumentException("--step-growth must be above 1, up to 10");
     }
 
     /** The limits that a step missed. */

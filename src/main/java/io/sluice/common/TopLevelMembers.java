@@ -1,12 +1,11 @@
 package io.sluice.common;
 
-import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Filters a source by plain top-level names, as most searches do for every hit. A stored source was parsed when it was
@@ -57,9 +56,11 @@ final class TopLevelMembers {
             skipSeparators();
             int value = at;
             skipValue();
-            if ((!includes.isEmpty() && !lists(includes, name + 1, headEnd)) || lists(excludes, name + 1, headEnd)) continue;
+            if ((!includes.isEmpty() && !lists(includes, name + 1, headEnd)) || lists(excludes, name + 1, headEnd))
+                continue;
             int needed = size + nameLength + (at - value) + 3;
-            if (needed > kept.length) kept = Arrays.copyOf(kept, Math.max(needed, Math.min(source.length, 2 * kept.length)));
+            if (needed > kept.length)
+                kept = Arrays.copyOf(kept, Math.max(needed, Math.min(source.length, 2 * kept.length)));
             if (size > 1) kept[size++] = ',';
             System.arraycopy(source, name, kept, size, nameLength);
             size += nameLength;
@@ -115,6 +116,6 @@ final class TopLevelMembers {
     }
 
     private static boolean hasZeroByte(long bytes) {
-        return ((bytes - EACH_BYTE) & ~bytes & (EACH_BYTE * 0x80)) != 0;
+        return ((bytes - EACH_BYTE) & ~bytes & (EACH_BYTE << 7)) != 0;
     }
 }

@@ -30,8 +30,8 @@ final class Exchange {
     private static final byte[] NO_BODY = new byte[0];
 
     /** Made once, since in an overload most of a node's answers are this. */
-    private static final RestResponse TOO_BUSY =
-            Presentation.PLAIN.render(SluiceException.rejected("too busy: this node has more searches than it can take"));
+    private static final RestResponse TOO_BUSY = Presentation.PLAIN.render(
+            SluiceException.rejected("too busy: this node has more searches than it can take"));
 
     /** What all exchanges of one server share. With no authenticator, everybody is an admin. */
     record Services(

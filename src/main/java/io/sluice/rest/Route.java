@@ -1,7 +1,5 @@
 package io.sluice.rest;
 
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import io.sluice.security.Role;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,6 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One endpoint. For example:
@@ -23,7 +23,13 @@ import java.util.concurrent.CompletableFuture;
  * @param hasRoom null unless overload refuses its requests before they are read
  */
 public record Route(
-        String name, Role role, List<Address> addresses, Set<String> params, boolean takesBody, @Nullable BooleanSupplier hasRoom, Handler handler) {
+        String name,
+        Role role,
+        List<Address> addresses,
+        Set<String> params,
+        boolean takesBody,
+        @Nullable BooleanSupplier hasRoom,
+        Handler handler) {
 
     /** A method and a path, in which <code>{name}</code> stands for one segment. A literal segment outranks it. */
     public record Address(String method, String path) {}

@@ -57,8 +57,7 @@ public final class SearchService implements AutoCloseable {
         this.bodies = new SearchBodies(memory.bodies());
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
         Peers peers = new Peers(cluster, transport, local, meters);
-        CopyChooser chooser =
-                new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
+        CopyChooser chooser = new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
         this.answers = new Answers(new Gatherer(chooser, peers), catalog, schemas, lanes.costly());
         this.fixedViews = new FixedViews(cluster, transport, answers, peers);
         RemoteSearcher.offer(local, transport, bodies);

@@ -1,14 +1,14 @@
 package io.sluice.common;
 
-import java.util.Random;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,8 +42,18 @@ class SourceFilterTest {
         Random random = new Random(1);
         List<String> names = List.of("a", "b", "a.b", "ab", "", ".", "é", "q\\\"", "\\u0063");
         List<String> values = List.of(
-                "1", "-1.5e3", "null", "true", "''", "'}'", "'\\\\'", "'a long text, with \\' and é and \\\\\\' in it]'",
-                "[]", "{}", "[ 1 , [ '] ' ] , { 'a' : '{' } ]", "{'a':{'b':2},'b':'\\\\'}");
+                "1",
+                "-1.5e3",
+                "null",
+                "true",
+                "''",
+                "'}'",
+                "'\\\\'",
+                "'a long text, with \\' and é and \\\\\\' in it]'",
+                "[]",
+                "{}",
+                "[ 1 , [ '] ' ] , { 'a' : '{' } ]",
+                "{'a':{'b':2},'b':'\\\\'}");
         for (int round = 0; round < 5_000; round++) {
             String gap = List.of("", " ", "\r\n\t").get(random.nextInt(3));
             byte[] source = names.stream()
@@ -52,7 +62,9 @@ class SourceFilterTest {
                     .collect(Collectors.joining(gap + "," + gap, "{" + gap, gap + "}"))
                     .replace('\'', '"')
                     .getBytes(StandardCharsets.UTF_8);
-            List<String> includes = Stream.of("a", "b", "c", "").filter(_ -> random.nextBoolean()).toList();
+            List<String> includes = Stream.of("a", "b", "c", "")
+                    .filter(_ -> random.nextBoolean())
+                    .toList();
             String excluded = List.of("a", "ab", "z").get(random.nextInt(3));
             assertThat(Json.parse(new SourceFilter(true, includes, List.of(excluded)).apply(source)))
                     .isEqualTo(Json.parse(new SourceFilter(true, includes, List.of(excluded, "none*")).apply(source)));

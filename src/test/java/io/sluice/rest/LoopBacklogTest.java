@@ -1,9 +1,10 @@
 package io.sluice.rest;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LoopBacklogTest {
     private static final long MILLI = 1_000_000;

@@ -1,6 +1,5 @@
 package io.sluice.search;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,7 +77,9 @@ class RandomSearchTest {
             rig = opened;
             for (int id = 0; id < 18_000; id++) {
                 ObjectNode item = (ObjectNode) Json.parse(item().getBytes(StandardCharsets.UTF_8));
-                rig.shards.get(id < 17_000 ? 0 : id % SHARDS).put("" + id, item.put("sold", true).toString());
+                rig.shards
+                        .get(id < 17_000 ? 0 : id % SHARDS)
+                        .put("" + id, item.put("sold", true).toString());
             }
             rig.publish();
             for (int i = 0; i < 6; i++)

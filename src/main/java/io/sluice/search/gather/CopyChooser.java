@@ -68,9 +68,11 @@ public final class CopyChooser {
                 bestCost = cost;
             }
         }
-        if (best == null || !best.peer().name.equals(cluster.localNode()) || !preference.letsReplicasRelieve()) return best;
+        if (best == null || !best.peer().name.equals(cluster.localNode()) || !preference.letsReplicasRelieve())
+            return best;
         long delayNanos = localDelayNanos.getAsLong();
-        Choice relief = delayNanos > BACKLOG_NANOS ? quickerReplica(target, search, layout, assignment, delayNanos) : null;
+        Choice relief =
+                delayNanos > BACKLOG_NANOS ? quickerReplica(target, search, layout, assignment, delayNanos) : null;
         return relief != null ? relief : best;
     }
 
@@ -89,7 +91,9 @@ public final class CopyChooser {
                 leastWait = wait;
             }
         }
-        return quickest == null ? null : new Choice(quickest, search.preference().tier(quickest.name, false, false));
+        return quickest == null
+                ? null
+                : new Choice(quickest, search.preference().tier(quickest.name, false, false));
     }
 
     private boolean servesHere(ShardRef shard, Search search) {

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -16,6 +14,7 @@ import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
+import org.jspecify.annotations.Nullable;
 
 /** A query taken apart into what every match must satisfy, so that a {@link Shortlist} can check one part at a time. Immutable. */
 final class Conjunction {
@@ -48,7 +47,9 @@ final class Conjunction {
 
     /** Scores of several clauses are left for Lucene to add, since another order of adding could round differently. */
     private @Nullable Query peel(Query query) {
-        if (!(query instanceof BooleanQuery bool) || !isPlain(bool) || bool.getClauses(Occur.MUST).size() > 1) return query;
+        if (!(query instanceof BooleanQuery bool)
+                || !isPlain(bool)
+                || bool.getClauses(Occur.MUST).size() > 1) return query;
         Query rest = null;
         for (BooleanClause clause : bool.clauses()) {
             if (clause.occur() == Occur.MUST) rest = peel(clause.query());
@@ -82,9 +83,11 @@ final class Conjunction {
     private void findLeads(Query required) {
         switch (unwrapped(required)) {
             case TermQuery one ->
-                leads.add(new Lead(one, one.getTerm().field(), List.of(one.getTerm().bytes())));
+                leads.add(new Lead(
+                        one, one.getTerm().field(), List.of(one.getTerm().bytes())));
             case TermInSetQuery set
-            when set.getTermsCount() <= MAX_LEAD_TERMS && !set.getRewriteMethod().equals(MultiTermQuery.DOC_VALUES_REWRITE) ->
+            when set.getTermsCount() <= MAX_LEAD_TERMS
+                    && !set.getRewriteMethod().equals(MultiTermQuery.DOC_VALUES_REWRITE) ->
                 leads.add(new Lead(set, set.getField(), termsOf(set)));
             case BooleanQuery bool -> {
                 for (BooleanClause clause : bool.clauses()) {

@@ -105,7 +105,8 @@ public final class LuceneSearch {
 
         Hit fetch(Hit hit) throws IOException {
             if (documents == null) documents = new StoredDocuments(scanner.getIndexReader());
-            Explanation explanation = plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
+            Explanation explanation =
+                    plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
             return hit.withJson(plan.renderer.render(hit, scanner.getIndexReader(), documents, explanation));
         }
     }

@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.request.SortKey;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
@@ -10,6 +9,7 @@ import io.sluice.query.CompiledQuery;
 import io.sluice.query.QueryCompiler;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.request.SearchRequest;
+import io.sluice.search.request.SortKey;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

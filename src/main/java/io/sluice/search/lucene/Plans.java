@@ -19,7 +19,8 @@ final class Plans {
                 .executor(Runnable::run)
                 .maximumWeight(maxBytes)
                 .weigher((Key key, Plan plan) -> (int) Math.min(
-                        Integer.MAX_VALUE, 2L * key.body().memoryBytes() + RamUsageEstimator.sizeOf(plan.hitQuery.whole)))
+                        Integer.MAX_VALUE,
+                        2L * key.body().memoryBytes() + RamUsageEstimator.sizeOf(plan.hitQuery.whole)))
                 .build();
     }
 

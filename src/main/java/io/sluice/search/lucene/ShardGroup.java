@@ -2,7 +2,6 @@ package io.sluice.search.lucene;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Iterator;
 import java.util.List;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -11,7 +10,6 @@ import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.FilterCollector;
 import org.apache.lucene.search.LeafCollector;
-import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -9,6 +8,7 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
 
 /** Searches one shard for one search, and can be stopped between and within segments. */
 final class ShardScanner extends IndexSearcher {

@@ -1,11 +1,9 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.lucene.Conjunction.Lead;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-
-import io.sluice.search.lucene.Conjunction.Lead;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
@@ -17,6 +15,7 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every match in one shard of a query that requires a rare term, such as a seller's name.

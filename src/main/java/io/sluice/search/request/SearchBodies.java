@@ -1,8 +1,8 @@
 package io.sluice.search.request;
 
-import org.apache.lucene.internal.hppc.BitMixer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.util.BytesRef;
 
 /**

@@ -1,9 +1,8 @@
 package io.sluice.search.serve;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.sluice.common.Admission;
 import io.sluice.common.SluiceException;
+import io.sluice.search.lucene.Pulse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,8 +11,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-
-import io.sluice.search.lucene.Pulse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A bounded queue and the threads that work through it. Any thread may call it.
