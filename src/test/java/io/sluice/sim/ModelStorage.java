@@ -32,10 +32,15 @@ final class ModelStorage implements ShardStorage {
             this(new TreeMap<>(), new TreeMap<>());
         }
 
-        Folder copy() {
-            return new Folder(new TreeMap<>(files), new TreeMap<>());
+        /** The folder as an old disk has it: nothing more fits until a file that no checkpoint uses is deleted. */
+        Folder crowdedCopy() {
+            Folder copy = new Folder(new TreeMap<>(files), new TreeMap<>());
+            if (!files.isEmpty()) copy.files().put(SUPERSEDED, new byte[0]);
+            return copy;
         }
     }
+
+    private static final String SUPERSEDED = "superseded";
 
     private final Folder folder;
     private final BooleanSupplier diskFull;
@@ -174,6 +179,7 @@ final class ModelStorage implements ShardStorage {
     public void close(boolean deleteFiles) {}
 
     private void checkSpace() throws IOException {
-        if (diskFull.getAsBoolean()) throw new IOException("no space left on device");
+        if (diskFull.getAsBoolean() || folder.files().containsKey(SUPERSEDED))
+            throw new IOException("no space left on device");
     }
 }

@@ -73,7 +73,7 @@ final class SimNode {
         if (!run.fibers.dead()) return;
         SortedMap<ShardId, ModelStorage.Folder> older = backup;
         backup = new TreeMap<>();
-        disk.forEach((shard, folder) -> backup.put(shard, folder.copy()));
+        disk.forEach((shard, folder) -> backup.put(shard, folder.crowdedCopy()));
         disk = world.pick(List.of(disk, disk, older, new TreeMap<>()));
         run = new Run();
     }

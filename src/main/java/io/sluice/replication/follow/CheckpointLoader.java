@@ -35,6 +35,7 @@ final class CheckpointLoader {
     private final NavigableMap<CheckpointId, Slice> slices = new TreeMap<>();
     private CheckpointId loading = CheckpointId.NONE;
     private long fetchedWhenDone;
+    private boolean mayHaveLeftovers = true;
 
     CheckpointLoader(NodeContext node, ShardId shard, ShardStorage storage) {
         this.node = node;
@@ -96,6 +97,9 @@ final class CheckpointLoader {
 
     void load(Manifest manifest, boolean urgent, BooleanSupplier wanted) {
         loading = manifest.id();
+        // What an earlier process or a failed load left may be just what keeps this checkpoint from fitting the disk.
+        if (mayHaveLeftovers) keepOnlyFilesOf(manifest);
+        mayHaveLeftovers = true;
         List<StoredFile> missing = downloader.missing(manifest.files());
         for (Slice slice : List.copyOf(slices.headMap(manifest.id(), true).values())) {
             List<StoredFile> inSlice = missing.stream().filter(slice::holds).toList();
@@ -122,7 +126,12 @@ final class CheckpointLoader {
     /** Deletes the local files that neither the applied checkpoint nor a pending merge needs. */
     void tidy(Manifest applied) {
         merges.onApplied(applied.id());
-        Set<String> keep = Stream.concat(applied.files().stream(), merges.files())
+        keepOnlyFilesOf(applied);
+        mayHaveLeftovers = false;
+    }
+
+    private void keepOnlyFilesOf(Manifest manifest) {
+        Set<String> keep = Stream.concat(manifest.files().stream(), merges.files())
                 .map(stored -> stored.file().name())
                 .collect(Collectors.toSet());
         node.fibers().perform(() -> storage.keepOnly(keep));

@@ -105,7 +105,7 @@ final class Publisher {
 
     /** Drops a released entry from the next head. If the shard has come back since, its new entry stays. */
     void forget(ShardId shard, long term) {
-        forgottenTerms.put(shard, term);
+        forgottenTerms.merge(shard, term, Math::max);
     }
 
     void wake() {
