@@ -1,0 +1,250 @@
+/*
+ * One shard passing between writers, by seals or by release, and perhaps back to an earlier one (P1, P4).
+ * It follows Takeover, Seals, WriterLog, Publisher, HeadReader and the log's part of WriterCleanup and Janitor.
+ *
+ * Each atomic block has at most one request to the store. Any writer may take the shard at any moment, so every
+ * pause, crash and false suspicion is one of the interleavings. A set of operations is a bit mask, and each
+ * operation has a log slot to itself. Each BREAK_ flag removes one rule.
+ */
+#define WRITERS 3            /* 0 starts with the shard, each tries once to take it, and 2 only publishes */
+#define WRITES  2            /* in all; Log() has a line for each */
+#define SLOTS   3            /* one more, for the seal */
+#define FREE    0
+#define SEAL    255
+#define OPEN    255
+#define NOBODY  255
+
+#define slot(w, n)     logs[(w) * SLOTS + (n)]
+#define includes(a, b) (((a) & (b)) == (b))
+
+typedef Head { bool sealed; byte logStart; byte logEnd = OPEN; byte term; byte ops; bool released }  /* term 0: no entry */
+typedef Owner { byte term; byte writer; byte ops; byte logOf; byte logFrom; byte logTo }
+typedef Memory { byte term; byte record[WRITES]; bool stored[WRITES]; byte sent; byte confirmed }
+
+Head head[WRITERS];
+Owner owner;
+byte logs[WRITERS * SLOTS];
+Memory memory[WRITERS];
+
+/* What an outside observer knows. */
+byte written, acked, latestOps, latestTerm = 1;
+
+#ifdef BREAK_ENTRY_OF_ANY_TERM
+#define has_entry(w, t) (head[w].term != 0)
+#else
+#define has_entry(w, t) (head[w].term == (t))
+#endif
+
+/* Succession.isOver, with a shard that settles at its first checkpoint. cleanup.pml has the wait for the copies. */
+#ifdef BREAK_OVER_BEFORE_SUCCESSOR_PUBLISHES
+#define is_over(t) (owner.term > (t))
+#else
+#define is_over(t) (owner.term > (t) && head[owner.writer].term == owner.term)
+#endif
+
+#ifdef BREAK_NO_HEAD_CONDITION
+#define may_publish true
+#else
+#define may_publish (!head[me].sealed)
+#endif
+
+/* Leaves the seal's slot in n, and adds the records before it to found. */
+inline seal_log(victim, found) {
+  do
+  :: atomic { slot(victim, n) == FREE ->
+#ifndef BREAK_NO_LOG_SEAL
+       slot(victim, n) = SEAL;
+#endif
+       break }
+  :: atomic { slot(victim, n) == SEAL -> break }
+  :: atomic { slot(victim, n) != FREE && slot(victim, n) != SEAL -> found = found | slot(victim, n); n++ }
+  od
+}
+
+/* The checkpoint does not wait for the log: it may hold records that are not stored yet. */
+inline publish(final) {
+  assert(memory[me].term == owner.term);    /* not deposed */
+  assert(includes(ops, latestOps));         /* no rollback */
+  assert(includes(ops, acked));             /* no acknowledged write is missing */
+  head[me].term = memory[me].term; head[me].ops = ops; head[me].released = final;
+  head[me].logStart = memory[me].confirmed;
+  latestOps = ops; latestTerm = memory[me].term
+}
+
+inline forget_owner() {
+  o.term = 0; o.writer = 0; o.ops = 0; o.logOf = 0; o.logFrom = 0; o.logTo = 0; n = 0
+}
+
+proctype Primary(byte me) {
+  Owner o;
+  byte ops, n;
+  bool tried;
+
+  if
+  :: me == 0 -> goto serving
+  :: else
+  fi;
+
+idle:
+  atomic {
+    !tried; tried = true;
+    o.term = owner.term; o.writer = owner.writer; o.ops = owner.ops;
+    o.logOf = owner.logOf; o.logFrom = owner.logFrom; o.logTo = owner.logTo;
+    ops = 0
+  }
+  if
+  :: atomic { has_entry(o.writer, o.term) && head[o.writer].released -> goto released }
+  :: true
+  fi;
+
+#ifdef BREAK_LOG_SEALED_BEFORE_HEAD
+  n = head[o.writer].logStart;
+  seal_log(o.writer, ops);
+  head[o.writer].sealed = true;
+#else
+  atomic { head[o.writer].sealed = true; n = head[o.writer].logStart }
+  seal_log(o.writer, ops);
+#endif
+
+  atomic {
+    if
+    :: has_entry(o.writer, o.term) && head[o.writer].released ->
+released:
+       o.ops = head[o.writer].ops; o.logOf = NOBODY; o.logFrom = 0; o.logTo = 0; ops = 0; n = 0
+    :: has_entry(o.writer, o.term) && !head[o.writer].released ->
+       o.ops = head[o.writer].ops; o.logOf = o.writer; o.logFrom = head[o.writer].logStart; o.logTo = n
+    :: else ->    /* it never published in its term, so the base stays, and its log is read again */
+       ops = 0;
+#ifdef BREAK_BASE_LOG_NOT_INHERITED
+       o.logTo = o.logFrom;
+#endif
+       n = o.logFrom
+    fi
+  }
+  do
+  :: atomic { n < o.logTo && slot(o.logOf, n) != FREE && slot(o.logOf, n) != SEAL -> ops = ops | slot(o.logOf, n); n++ }
+  :: atomic { n < o.logTo && (slot(o.logOf, n) == FREE || slot(o.logOf, n) == SEAL) ->
+       assert(latestTerm >= o.term);    /* a log is gone only once nobody needs it */
+       forget_owner(); ops = 0; goto idle }
+#ifndef BREAK_NO_OWNER_CONDITION
+  :: atomic { n >= o.logTo && owner.term != o.term -> forget_owner(); ops = 0; goto idle }
+  :: atomic { n >= o.logTo && owner.term == o.term ->
+#else
+  :: atomic { n >= o.logTo ->
+#endif
+       owner.term = o.term + 1; owner.writer = me; owner.ops = o.ops;
+       owner.logOf = o.logOf; owner.logFrom = o.logFrom; owner.logTo = o.logTo;
+       memory[me].term = owner.term; ops = ops | o.ops; forget_owner(); break }
+  od;
+
+#ifndef BREAK_WRITE_BEFORE_PUBLISH
+  atomic { may_publish; publish(false) }
+#endif
+
+serving:
+  do
+  :: atomic { written < WRITES && me != 2 ->
+       ops = ops | (1 << written);
+       memory[me].record[memory[me].sent] = 1 << written; memory[me].sent++; written++ }
+  :: atomic { may_publish -> publish(false) }
+  :: atomic { may_publish && me != 2 -> publish(true);
+#ifndef BREAK_RESUME_AFTER_RELEASE
+       ops = 0; goto idle
+#endif
+     }
+  od
+}
+
+inline acknowledge(n) {
+  assert(memory[me].term >= latestTerm || includes(latestOps, memory[me].record[n]));
+  acked = acked | memory[me].record[n]
+}
+
+/* A try may land at any time, even after its slot was stored and deleted. */
+#define put(n) atomic { memory[me].sent > n && slot(me, n) == FREE -> slot(me, n) = memory[me].record[n]; memory[me].stored[n] = true }
+
+#ifdef BREAK_TRIM_PAST_HEAD
+#define trim(n) atomic { memory[me].confirmed > n && slot(me, n) != FREE -> slot(me, n) = FREE }
+#else
+#define trim(n) atomic { head[me].logStart > n && slot(me, n) != FREE -> slot(me, n) = FREE }
+#endif
+
+#ifdef BREAK_FORGET_RELEASE_AT_ONCE
+#define may_forget true
+#else
+#define may_forget is_over(head[me].term)
+#endif
+
+/* What a writer does whether or not it holds the shard. */
+proctype Log(byte me) {
+  do
+  :: put(0)
+  :: put(1)
+  :: atomic { memory[me].confirmed < memory[me].sent && memory[me].stored[memory[me].confirmed] ->
+       acknowledge(memory[me].confirmed); memory[me].confirmed++ }
+#ifdef BREAK_ACK_OUT_OF_ORDER
+  :: atomic { memory[me].stored[1] -> acknowledge(1) }
+#endif
+  :: trim(0)
+  :: trim(1)
+  :: atomic { may_publish && head[me].released && may_forget -> head[me].term = 0; head[me].ops = 0; head[me].released = false }
+  od
+}
+
+#define unneeded(w) (head[w].term == 0 || is_over(head[w].term))
+
+/* Removes one writer's log. It may start again at any point, as after a crash. */
+proctype Janitor(byte w) {
+  byte n, ignored;
+start:
+#ifdef BREAK_JUDGE_BEFORE_SEALING
+  unneeded(w);
+  atomic { head[w].sealed = true; n = head[w].logStart }
+#else
+  atomic { head[w].sealed = true }
+  atomic { head[w].logEnd != OPEN || unneeded(w); n = head[w].logStart }
+#endif
+  if
+  :: head[w].logEnd == OPEN -> seal_log(w, ignored)
+  :: else
+  fi;
+#ifndef BREAK_LOG_END_NOT_NOTED
+  atomic { head[w].logEnd = (head[w].logEnd == OPEN -> n : head[w].logEnd); n = head[w].logEnd; ignored = 0 }
+#endif
+#ifdef BREAK_DELETE_SEAL
+  n = OPEN;
+#endif
+  do
+  :: atomic { n != 0 && slot(w, 0) != FREE -> slot(w, 0) = FREE }
+  :: atomic { n != 1 && slot(w, 1) != FREE -> slot(w, 1) = FREE }
+  :: atomic { n != 2 && slot(w, 2) != FREE -> slot(w, 2) = FREE }
+  :: atomic { n = 0; ignored = 0; goto start }
+  od
+}
+
+#if defined(BREAK_TRUST_SEALED_HEAD)
+#define holds(w) (head[w].term != 0 && !head[w].released)
+#elif defined(BREAK_TRUST_RELEASED_ENTRY)
+#define holds(w) (head[w].term != 0 && !head[w].sealed)
+#else
+#define holds(w) (head[w].term != 0 && !head[w].sealed && !head[w].released)
+#endif
+#define proves_wrongly(w) (holds(w) && (head[w].term != latestTerm || head[w].ops != latestOps))
+
+/* What a copy would conclude from a read at this instant: from any head alone, or with the owner record around it. */
+proctype Proofs() {
+  atomic {
+    proves_wrongly(0) || proves_wrongly(1) || proves_wrongly(2) ||
+      (has_entry(owner.writer, owner.term) -> head[owner.writer].ops : owner.ops) != latestOps;
+    assert(false)
+  }
+}
+
+init {
+  atomic {
+    owner.term = 1; owner.logOf = NOBODY; head[0].term = 1; memory[0].term = 1;
+    run Primary(0); run Primary(1); run Primary(2);
+    run Log(0); run Log(1);
+    run Proofs(); run Janitor(0)
+  }
+}
