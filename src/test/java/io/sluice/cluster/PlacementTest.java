@@ -38,7 +38,17 @@ class PlacementTest {
         var cluster = new PlannedCluster(nodes, 3).index("a", 24, replicas).index("b", 3, 2);
         cluster.assertHealthy();
         assertThat(cluster.writers()).hasSize(Math.max(1, nodes / 4));
-        // With zones, a node in its writer's zone may rightly get nothing.
+        // Zones come before an even spread, so a node may be idle only if its zone has all its group's shards already.
+        Set<String> holdAWholeGroup = cluster.running.keySet().stream()
+                .filter(node -> cluster.writers().stream()
+                        .anyMatch(writer -> cluster.copiesOn(node).containsAll(cluster.primariesOn(writer))))
+                .collect(Collectors.toSet());
+        Set<String> fullZones = replicas < 3 ? zonesOf(cluster, holdAWholeGroup) : Set.of();
+        if (replicas > 0)
+            assertThat(cluster.running.keySet())
+                    .filteredOn(node -> cluster.copiesOn(node).isEmpty())
+                    .hasSizeLessThanOrEqualTo(nodes / 3)
+                    .allMatch(node -> fullZones.containsAll(zonesOf(cluster, Set.of(node))));
         var zoneless = new PlannedCluster(nodes, 0).index("a", 24, replicas);
         if (replicas > 0)
             assertThat(zoneless.running.keySet())

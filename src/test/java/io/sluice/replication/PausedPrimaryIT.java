@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
+import io.sluice.format.StoredFile;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -114,5 +115,10 @@ final class PausedPrimaryIT {
         }
         assertThat(shop.head(oldWriter)).isEqualTo(sealed);
         eventually(() -> assertThat(shop.keys(Keys.writer(oldWriter))).hasSize(2));
+        // The copies above answer from their disks, so only the bucket shows what a late delete took.
+        eventually(() -> assertThat(shop.manifest().files())
+                .isNotEmpty()
+                .extracting(StoredFile::key)
+                .isSubsetOf(shop.keys("")));
     }
 }

@@ -1,0 +1,64 @@
+package io.sluice.blob;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.runtime.Fibers;
+import io.sluice.sim.SimFibers;
+import io.sluice.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RequestBudgetTest {
+    private final World world = new World(1);
+    private final Fibers fibers = new SimFibers(world);
+    private final RequestBudget budget = new RequestBudget(fibers);
+    private final List<Priority> granted = new ArrayList<>();
+
+    @Test
+    void backgroundWorkKeepsToTheShareInOrderOfPriority() {
+        budget.setShare(10);
+        ask(Priority.URGENT, 100, 0);
+        world.runFor(1);
+        assertThat(granted).hasSize(100);
+        granted.clear();
+
+        ask(Priority.CLEANUP, 20, 0);
+        ask(Priority.MERGE, 20, 0);
+        ask(Priority.RECOVERY, 20, 0);
+        world.runFor(3_000);
+        assertThat(granted).hasSizeBetween(28, 30);
+        world.runFor(4_000);
+        assertThat(granted).hasSize(60).isSorted();
+    }
+
+    @Test
+    void withNoShareBackgroundWorkStillEnds() {
+        budget.setShare(0);
+        budget.onThrottled();
+        ask(Priority.CLEANUP, 5, 0);
+        world.runFor(5_500);
+        assertThat(granted).hasSize(5);
+    }
+
+    @Test
+    void aWaveOfMergesLeavesStreamsForRecovery() {
+        budget.setShare(1_000);
+        ask(Priority.MERGE, 50, 60_000);
+        world.runFor(1_000);
+        ask(Priority.RECOVERY, 1, 0);
+        world.runFor(10);
+        assertThat(granted).hasSizeLessThan(50).endsWith(Priority.RECOVERY);
+    }
+
+    private void ask(Priority priority, int requests, long millisEach) {
+        for (int i = 0; i < requests; i++) {
+            fibers.start(() -> {
+                budget.acquire(priority, () -> {});
+                granted.add(priority);
+                fibers.sleep(millisEach);
+                budget.release(priority);
+            });
+        }
+    }
+}
