@@ -37,8 +37,10 @@ final class Clients {
 
     CompletableFuture<Void> write(ShardId shard, ModelPrimary primary) {
         int operation = operations++;
+        boolean retired = promises.history(shard).retired;
         try {
             return primary.write(operation).thenAccept(seqNo -> {
+                promises.require(!retired, () -> shard + " takes a write after it was deleted");
                 promises.onAcknowledged(shard, primary.term(), operation);
                 if (world.chance(refreshRate)) refresh(shard, primary, seqNo);
             });

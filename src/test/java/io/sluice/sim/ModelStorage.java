@@ -50,6 +50,7 @@ final class ModelStorage implements ShardStorage {
     private final Set<String> kept = new HashSet<>();
     private CheckpointId served = CheckpointId.NONE;
     private long servedSeqNo = -1;
+    private boolean closed;
 
     ModelStorage(Folder folder, BooleanSupplier diskFull, BiConsumer<CheckpointId, BitSet> onServe) {
         this.folder = folder;
@@ -90,7 +91,7 @@ final class ModelStorage implements ShardStorage {
 
     void pin(List<IndexFile> files, int change) {
         for (IndexFile file : files) {
-            if (pins.merge(file.name(), change, Integer::sum) == 0 && !kept.contains(file.name()))
+            if (pins.merge(file.name(), change, Integer::sum) == 0 && !kept.contains(file.name()) && !closed)
                 folder.files().remove(file.name());
         }
     }
@@ -107,7 +108,7 @@ final class ModelStorage implements ShardStorage {
     @Override
     public boolean has(IndexFile file) {
         byte[] bytes = folder.files().get(file.name());
-        return bytes != null && describe(file.name(), bytes).equals(file);
+        return !closed && bytes != null && describe(file.name(), bytes).equals(file);
     }
 
     @Override
@@ -176,9 +177,12 @@ final class ModelStorage implements ShardStorage {
     }
 
     @Override
-    public void close(boolean deleteFiles) {}
+    public void close(boolean deleteFiles) {
+        closed = true;
+    }
 
     private void checkSpace() throws IOException {
+        if (closed) throw new IOException("the shard is closed");
         if (diskFull.getAsBoolean() || folder.files().containsKey(SUPERSEDED))
             throw new IOException("no space left on device");
     }

@@ -28,6 +28,8 @@ final class Nemesis {
                 node -> node.fillDisk(duration()),
                 _ -> controller.goDown(duration()),
                 _ -> controller.forget(),
+                _ -> controller.deleteShard(),
+                SimNode::damageFile,
                 node -> controller.toggleReplica(node.name()),
                 _ -> controller.movePrimaries(anyPrimary(), true, 1),
                 _ -> controller.movePrimaries(anyPrimary(), true, 0.5),

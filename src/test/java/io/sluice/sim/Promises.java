@@ -46,7 +46,9 @@ final class Promises implements SimBucket.Observer {
             require(
                     term == history.ownerTerm + 1,
                     () -> "P4: " + key + " goes from term " + history.ownerTerm + " to " + term);
+            require(!history.retired, () -> key + " is replaced after its tombstone");
             history.ownerTerm = term;
+            history.retired = Owner.decode(bytes).isTombstone();
         } else if (key.endsWith("/head")) {
             Head head = Head.decode(bytes);
             require(head.sealed() || !sealedWriters.contains(head.writer()), () -> "P4: " + key + " is unsealed again");
@@ -98,6 +100,7 @@ final class Promises implements SimBucket.Observer {
         require(!key.endsWith("/head") && !key.endsWith("/owner"), () -> key + " is deleted");
         if (key.contains("/log/")) return;
         shards.forEach((shard, history) -> {
+            if (history.retired) return;
             ShardHistory.Published latest = history.latest();
             require(
                     latest == null || !latest.keys.contains(key),

@@ -45,6 +45,9 @@ final class ShardHistory {
 
     long ownerTerm;
 
+    /** Its owner record is the tombstone, so it takes no more writes and its objects may go. */
+    boolean retired;
+
     /** A refresh has returned for the operations up to this one. */
     long visibleSeqNo = -1;
 

@@ -22,6 +22,7 @@ final class SimController {
     private final SortedMap<ShardId, Layout.Assignment> shards = new TreeMap<>();
     private final Map<ShardId, Long> terms = new HashMap<>();
     private final Map<String, Long> heardAt = new HashMap<>();
+    private final List<ShardId> deleted = new ArrayList<>();
     private Layout layout = Layout.NONE;
     private double lossRate;
     private long downUntil;
@@ -99,10 +100,19 @@ final class SimController {
         });
     }
 
+    /** Deletes a shard as if it were a whole index, unless it is the last. */
+    void deleteShard() {
+        if (shards.size() > 1) deleted.add(shards.pollLastEntry().getKey());
+    }
+
+    List<ShardId> deleted() {
+        return List.copyOf(deleted);
+    }
+
     private void review(String node, NodeStatus.PrimaryStatus status) {
         long term = terms.merge(status.shard(), status.term(), Math::max);
         Layout.Assignment order = shards.get(status.shard());
-        if (!node.equals(order.primary())) return;
+        if (order == null || !node.equals(order.primary())) return;
         if (status.state() == NodeStatus.PrimaryState.FAILED) {
             movePrimaries(node, false, 1);
         } else if (status.state() == NodeStatus.PrimaryState.ORDER_VOID) {

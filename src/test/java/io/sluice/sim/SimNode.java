@@ -68,6 +68,22 @@ final class SimNode {
         diskFullUntil = world.now() + millis;
     }
 
+    /** A file goes bad under the running process. The index deletes it, fails its writer and has the copy reopened. */
+    void damageFile() {
+        Run now = run;
+        now.fibers.start(() -> {
+            List<ShardId> open = disk.keySet().stream()
+                    .filter(shard -> now.storages.containsKey(shard) && now.replication.copy(shard) != null)
+                    .toList();
+            if (open.isEmpty()) return;
+            ShardId shard = world.pick(open);
+            disk.get(shard).files().pollLastEntry();
+            ModelPrimary primary = now.primaries.get(shard);
+            if (primary != null) primary.link().fail(new IOException("a file is damaged"));
+            now.replication.reopen(shard);
+        });
+    }
+
     /** Starts a dead node again on its own disk, an empty one, or the one that it had at its previous restart. */
     void restart() {
         if (!run.fibers.dead()) return;

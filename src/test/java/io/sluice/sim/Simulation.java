@@ -5,6 +5,8 @@ import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.replication.cleanup.Janitor;
 import io.sluice.replication.follow.Copy;
+import io.sluice.replication.takeover.Retirement;
+import io.sluice.runtime.Fibers;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,9 +102,15 @@ final class Simulation {
                 writes.add(clients.write(shard, primary));
         });
         world.runFor(HEALTHY_LAG_MILLIS);
-        return writes.size() == shards.size()
+        return writes.size() == remainingShards().size()
                 && writes.stream().allMatch(write -> write.isDone() && !write.isCompletedExceptionally())
-                && shards.stream().allMatch(this::isEverywhere);
+                && remainingShards().stream().allMatch(this::isEverywhere);
+    }
+
+    private List<ShardId> remainingShards() {
+        return shards.stream()
+                .filter(shard -> !controller.deleted().contains(shard))
+                .toList();
     }
 
     private boolean isEverywhere(ShardId shard) {
@@ -134,11 +142,17 @@ final class Simulation {
                     || (key.contains("/log/") && LogSlot.decode(blob.bytes()).seal());
             // A quiet shard must not pin a pack.
             boolean referenced = !Keys.isPack(key)
-                    && shards.stream()
+                    && remainingShards().stream()
                             .anyMatch(shard ->
                                     promises.history(shard).latest().keys.contains(key));
             if (!permanent && !referenced) left.add(key);
         });
+        for (ShardId shard : controller.deleted()) {
+            if (!promises.history(shard).retired) left.add("the owner of " + shard);
+            nodes.stream()
+                    .filter(node -> node.run().replication.usesFolder(shard))
+                    .forEach(node -> left.add("the copy of " + shard + " on " + node.name()));
+        }
         bucket.uploads().forEach(upload -> left.add(upload.toString()));
         controller
                 .layout()
@@ -158,7 +172,7 @@ final class Simulation {
     }
 
     /** Keeps a janitor running on a machine, across its restarts. */
-    private static final class JanitorOn implements Runnable {
+    private final class JanitorOn implements Runnable {
         private final SimNode node;
         private SimNode.@Nullable Run started;
 
@@ -173,9 +187,15 @@ final class Simulation {
             started = run;
             run.fibers.start(() -> {
                 Janitor janitor = new Janitor(run.context);
+                Retirement retirement = new Retirement(run.fibers, run.context.bucket());
                 while (true) {
                     run.fibers.sleep(run.context.cleanupGraceMillis());
-                    janitor.sweep(_ -> true);
+                    List<ShardId> unretired = controller.deleted().stream()
+                            .filter(shard -> !promises.history(shard).retired)
+                            .toList();
+                    // As in a node's housekeeping, a retirement that fails is tried again in the next round.
+                    run.fibers.waitFor(run.fibers.run(() -> retirement.retire(unretired)), Fibers.FOREVER);
+                    janitor.sweep(remainingShards()::contains);
                 }
             });
         }
