@@ -1,6 +1,7 @@
 package io.sluice.check.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.Closeable;
@@ -16,8 +17,9 @@ import java.util.List;
 
 /** Appends events to a file, from any thread. */
 public final class HistoryFile implements Closeable {
-    private static final ObjectMapper MAPPER =
-            new ObjectMapper().setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL);
+    private static final ObjectMapper MAPPER = new ObjectMapper()
+            .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL);
 
     static {
         MAPPER.registerSubtypes(Event.class.getPermittedSubclasses());

@@ -15,7 +15,7 @@ import java.util.List;
 /** Holds what clients were told against what the store had at the time. */
 record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits limits) {
     /** The 10 s count from when a primary sets out to publish, which is up to a refresh and a flush after the write. */
-    private static final long LONGEST_UNPUBLISHED = Limits.STALENESS + 3 * Limits.SECOND;
+    private static final long LONGEST_STALL = Limits.STALENESS + 3 * Limits.SECOND;
 
     void judge(Write write, Revision revision, Ledger ledger) {
         Call call = write.call();
@@ -41,13 +41,16 @@ record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits lim
                 first,
                 seal);
 
-        Highwater.Mark old = ledger.acknowledged.before(call.start() - LONGEST_UNPUBLISHED);
+        long since = call.start() - LONGEST_STALL;
+        Highwater.Mark old = ledger.acknowledged.before(since);
+        boolean hadWork = old.value() >= 0 && limits.before(call.end(), timeline.publishedAt(old.value()));
+        long next = timeline.firstPublicationAfter(since - limits.clocks());
         verdict.check(
-                Rule.UNPUBLISHED_WRITES_BOUNDED,
-                old.value() < 0 || !limits.before(call.end(), timeline.publishedAt(old.value())),
+                Rule.STALLED_PRIMARY_REFUSES,
+                !hadWork || !limits.before(call.end(), next),
                 write,
                 old,
-                "published at " + timeline.publishedAt(old.value()));
+                "nothing published until " + next);
     }
 
     void judge(Search search, View view) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One shard in the bucket: its owners, checkpoints, log records and listed copies, with their times. */
@@ -24,6 +25,7 @@ final class Timeline {
     final NavigableMap<Long, Owner> owners = new TreeMap<>();
     final NavigableMap<CheckpointId, Published> published = new TreeMap<>();
     private final NavigableMap<Long, Long> firstPublishedBySeqNo = new TreeMap<>();
+    private final TreeSet<Long> publicationTimes = new TreeSet<>();
     private final Map<Position, Long> logged = new HashMap<>();
     private final NavigableMap<Long, List<String>> lists = new TreeMap<>();
     private final NavigableMap<CheckpointId, Delete> losses = new TreeMap<>();
@@ -37,6 +39,7 @@ final class Timeline {
         Published checkpoint = new Published(time, manifest);
         published.put(manifest.checkpoint(), checkpoint);
         firstPublishedBySeqNo.putIfAbsent(manifest.maxSeqNo(), time);
+        publicationTimes.add(time);
         return checkpoint;
     }
 
@@ -63,6 +66,10 @@ final class Timeline {
     long supersededAt(CheckpointId checkpoint) {
         var next = published.higherEntry(checkpoint);
         return next == null ? NEVER : next.getValue().time;
+    }
+
+    long firstPublicationAfter(long time) {
+        return Objects.requireNonNullElse(publicationTimes.higher(time), NEVER);
     }
 
     long publishedAt(long seqNo) {

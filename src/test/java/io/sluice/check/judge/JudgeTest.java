@@ -267,11 +267,15 @@ final class JudgeTest {
     }
 
     @Test
-    void writesThatPileUpUnpublished() {
-        assertThat(withSecond()
-                        .acknowledge(20, change("third", Action.INDEX), "updated", new Revision(2, 1, 3))
-                        .broken())
-                .containsExactly(Rule.UNPUBLISHED_WRITES_BOUNDED);
+    void aPrimaryThatCannotPublishMustRefuse() {
+        Function<Story, Set<Rule>> writingLater =
+                story -> story.acknowledge(20, change("third", Action.INDEX), "updated", new Revision(2, 1, 3))
+                        .broken();
+        assertThat(writingLater.apply(withSecond())).containsExactly(Rule.STALLED_PRIMARY_REFUSES);
+        // Two shorter stalls in a row: the checkpoint between them was captured before the second write.
+        assertThat(writingLater.apply(withSecond().publish(13, "w1", THIRD, 0))).isEmpty();
+        assertThat(writingLater.apply(withSecond().publish(6.5, "w1", THIRD, 0)))
+                .containsExactly(Rule.STALLED_PRIMARY_REFUSES);
     }
 
     @Test
