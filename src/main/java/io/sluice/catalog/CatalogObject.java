@@ -1,10 +1,14 @@
 package io.sluice.catalog;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.sluice.common.CorruptDataException;
 import io.sluice.common.Json;
+import io.sluice.common.ShardId;
 import io.sluice.format.Envelope;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +19,8 @@ import java.util.stream.Stream;
  */
 public record CatalogObject(Catalog catalog, List<Long> recentChanges) {
     static final int CHANGES_KEPT = 64;
+    private static final ObjectReader READER =
+            Json.MAPPER.readerFor(CatalogObject.class).with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
     CatalogObject next(Catalog changed, long changeId) {
         List<Long> changes = Stream.concat(
@@ -26,13 +32,28 @@ public record CatalogObject(Catalog catalog, List<Long> recentChanges) {
                 changes);
     }
 
+    private boolean isSound() {
+        return recentChanges.stream().allMatch(Objects::nonNull)
+                && catalog.deleted().stream().allMatch(shard -> ShardId.isUuid(shard.indexUuid()))
+                && catalog.indices().values().stream()
+                        .allMatch(index -> index != null
+                                && ShardId.isUuid(index.uuid())
+                                && index.shards() >= 1
+                                && index.shards() <= IndexMetadata.MAX_SHARDS
+                                && index.replicas() >= 0);
+    }
+
     byte[] encode() {
         return Envelope.CATALOG.wrap(out -> out.bytes(Json.toBytes(this)));
     }
 
     public static CatalogObject decode(byte[] bytes) {
         try {
-            return Json.MAPPER.readValue(Envelope.CATALOG.unwrap(bytes).bytes(), CatalogObject.class);
+            CatalogObject stored =
+                    READER.readValue(Envelope.CATALOG.unwrap(bytes).bytes());
+            if (stored == null || !stored.isSound())
+                throw new CorruptDataException("the catalog holds values that no release writes");
+            return stored;
         } catch (IOException e) {
             throw new CorruptDataException("the catalog is not readable: " + e.getMessage());
         }

@@ -25,6 +25,8 @@ public record IndexMetadata(
         long mappingVersion,
         ObjectNode aliases) {
 
+    public static final int MAX_SHARDS = 4096;
+
     /** The setting by which OpenSearch shows that an index is closed. */
     private static final String CLOSED = "verified_before_close";
 

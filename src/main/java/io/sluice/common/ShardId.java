@@ -22,7 +22,18 @@ public record ShardId(String indexUuid, int number) implements Comparable<ShardI
     }
 
     public static ShardId readFrom(Decoder in) {
-        return new ShardId(in.string(), in.count());
+        String uuid = in.string();
+        if (!isUuid(uuid)) throw new CorruptDataException("a shard id holds something other than an index's uuid");
+        return new ShardId(uuid, in.count());
+    }
+
+    /** Whether it is safe in a key or a path. It runs for each shard of each message, so it uses no pattern. */
+    public static boolean isUuid(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c != '_' && c != '-' && (c > 'z' || !Character.isLetterOrDigit(c))) return false;
+        }
+        return !text.isEmpty() && text.length() <= 64;
     }
 
     public void writeTo(Encoder out) {

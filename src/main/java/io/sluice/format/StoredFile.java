@@ -1,5 +1,6 @@
 package io.sluice.format;
 
+import io.sluice.common.CorruptDataException;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.shard.IndexFile;
@@ -10,6 +11,11 @@ import java.util.Objects;
 
 /** An index file and its place in the bucket. */
 public record StoredFile(IndexFile file, String key, long offset) {
+    public StoredFile {
+        if (offset < 0 || offset + file.length() < 0)
+            throw new CorruptDataException(file.name() + " cannot be at " + offset + " in " + key);
+    }
+
     public Extent extent() {
         return new Extent(key, offset, file.length());
     }

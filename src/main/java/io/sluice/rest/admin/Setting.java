@@ -1,6 +1,7 @@
 package io.sluice.rest.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Wildcards;
 import io.sluice.rest.TimeValues;
@@ -27,7 +28,7 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
     private static final int ANY = Integer.MAX_VALUE;
 
     static final List<Setting> ALL = List.of(
-            new Setting(SHARDS, "1", false, between(1, 4096)),
+            new Setting(SHARDS, "1", false, between(1, IndexMetadata.MAX_SHARDS)),
             new Setting(ROUTING_SHARDS, null, false, between(1, ANY)),
             new Setting(REPLICAS, "1", true, between(0, 1000)),
             new Setting(REFRESH, "1s", true, Setting::checkRefresh),

@@ -1,0 +1,29 @@
+# What lag and readiness mean
+
+## Lag
+
+A copy measured its lag from the moment that it learned of a newer checkpoint. Reading that code showed the hole: a copy
+cut off from both the store and its primary learns of nothing, so it would report 0 while it fell minutes behind.
+
+| Option | Why not |
+|---|---|
+| Compare the primary's publishing time with the replica's clock | Nothing else in Sluice compares two machines' clocks |
+| Always report the age of the proof | A healthy copy would saw between 0 and 3 s, which is the alert's threshold |
+| Let the primary report its replicas' lag | A primary does not know why a replica is silent, and its figures vanish in a failover |
+
+So lag is the known lag, or the proof's age once that passes 5 s. This overstates an idle shard. The views that hear from
+every node correct that case with the primary's checkpoint; a node's own metrics cannot.
+
+Metrics are by index and not by shard. At 134 copies a node had 230 series of its own; six for each copy would add 800.
+
+## Readiness
+
+The first rule was "has joined". After a restart of the whole cluster, that sends traffic to nodes that can only answer 503.
+The opposite rule, "all my copies serve", is worse: a store outage or one new index would empty the pool, and with it the
+searches that accept stale answers. The rule now waits once, after the start, and for at most 30 s.
+
+## Verifying a live bucket
+
+Cleanup can remove an object between the read of a head and the read of a file. Registering the check as a copy would pin
+the checkpoint, but would need a running cluster and would write to the bucket. A problem is damage only if a second look,
+starting again from the head, meets the same one. Files that passed are not read twice.

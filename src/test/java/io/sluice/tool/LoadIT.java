@@ -1,0 +1,106 @@
+package io.sluice.tool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.Script;
+import io.sluice.launch.TestCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--nodes=1");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void namesEachBadLineAndLoadsTheRest() throws IOException {
+        CLUSTER.call("PUT", "/items", "{\"mappings\": {\"properties\": {\"price\": {\"type\": \"long\"}}}}")
+                .ok();
+        ByteArrayOutputStream input = new ByteArrayOutputStream();
+        input.writeBytes(("\uFEFF" + """
+            {"id": "a/é", "seller": {"id": 7}, "price": 1}
+
+            {"id": "b", "seller": {"id": 7}, "price": "cheap"}
+            {"id": "c", "seller": {"id": 7}
+            {"seller": {"id": 7}}
+            {"id": "%s", "seller": {"id": 7}}
+            {"id": "a/é", "seller": {"id": 7}, "price": 2}
+            """.formatted("x".repeat(600)))
+                .replace("\n", "\r\n")
+                .getBytes(StandardCharsets.UTF_8));
+        input.writeBytes("{\"id\": \"é\"}\n{\"id\": 9, \"seller\": {\"id\": 8}}".getBytes(StandardCharsets.ISO_8859_1));
+
+        Script run =
+                load("items", gzip(input.toByteArray()), "--id-field=id", "--routing-field=seller.id", "--parallel=1");
+
+        assertThat(run.exitCode()).as(run.output()).isEqualTo(3);
+        assertThat(run.output())
+                .containsPattern("line 3: .*price")
+                .contains(
+                        "line 4: not one JSON object",
+                        "line 5: it has no field [id]",
+                        "line 6: ",
+                        "line 8: not UTF-8",
+                        "3 loaded, 5 rejected");
+        assertThat(CLUSTER.get("/items/_count").ok().path("count").asInt()).isEqualTo(2);
+        JsonNode last = CLUSTER.get("/items/_doc/a%2F%C3%A9?routing=7").ok();
+        assertThat(last.at("/_source/price").asInt()).isEqualTo(2);
+        assertThat(last.path("_routing").asText()).isEqualTo("7");
+    }
+
+    @Test
+    void anExportDoesNotOverwriteNewerWrites() throws IOException {
+        CLUSTER.call("PUT", "/moved/_doc/a?version=5&version_type=external", "{\"price\": 5.0}")
+                .ok();
+        byte[] hits = """
+            {"_id": "a", "_version": 4, "_source": {"price": 4}}
+            {"_id": "b", "_version": 4, "_source": {"price": 0.10000000000000000010}}
+            """.getBytes(StandardCharsets.UTF_8);
+        assertThat(load("moved", hits, "--id-field=_id", "--version-field=_version", "--source-field=_source")
+                        .succeeded()
+                        .output())
+                .contains("1 loaded, 0 rejected, 1 skipped");
+        assertThat(CLUSTER.get("/moved/_source/a").body()).contains("5.0");
+        assertThat(CLUSTER.get("/moved/_source/b").body()).contains("0.10000000000000000010");
+    }
+
+    @Test
+    void inputOfAnotherKindOrCutShortIsAnError() throws IOException {
+        assertThat(load("other", "{}".getBytes(StandardCharsets.UTF_16)).failure())
+                .contains("UTF-16");
+        assertThat(load("other", "{\"index\":{}}\n{}\n".getBytes(StandardCharsets.UTF_8))
+                        .failure())
+                .contains("bulk action");
+        byte[] whole = gzip("{}\n".repeat(100).getBytes(StandardCharsets.UTF_8));
+        assertThat(load("other", Arrays.copyOf(whole, whole.length - 10)).failure())
+                .contains("cannot read the input");
+    }
+
+    private Script load(String index, byte[] input, String... options) throws IOException {
+        Path file = Files.write(folder.resolve("input"), input);
+        return Script.run(
+                Stream.concat(Stream.of("load", index, file.toString(), "--url", CLUSTER.url()), Stream.of(options))
+                        .toArray(String[]::new));
+    }
+
+    private static byte[] gzip(byte[] plain) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(bytes)) {
+            out.write(plain);
+        }
+        return bytes.toByteArray();
+    }
+}

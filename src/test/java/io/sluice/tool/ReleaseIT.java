@@ -1,0 +1,74 @@
+package io.sluice.tool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.launch.PortBlock;
+import io.sluice.launch.Script;
+import io.sluice.security.Security;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The archive, unpacked elsewhere and used as docs/migrating.md uses it, over TLS. It needs the packaged jar. */
+class ReleaseIT {
+    @TempDir
+    Path folder;
+
+    private String password = "";
+
+    @Test
+    void runsOutsideTheCheckout() throws Exception {
+        String archive = run(Path.of("bin/release").toAbsolutePath() + " --no-build")
+                .succeeded()
+                .output()
+                .strip();
+        run("tar -xzf '" + archive + "' && mv sluice-* 'my sluice' && ln -s 'my sluice/bin/sluice' sluice")
+                .succeeded();
+        for (String file : List.of("LICENSE", "CHANGELOG.md", "docs/runbook.md", "ops/systemd/sluice-node.service"))
+            assertThat(folder.resolve("my sluice").resolve(file)).isNotEmptyFile();
+        run("./sluice secure --dir keys --hosts localhost").succeeded();
+        try (PortBlock ports = PortBlock.reserve()) {
+            try {
+                run("./sluice up --dir c --nodes 3 --heap 512m --store-latency none --security keys --port "
+                                + ports.first())
+                        .succeeded();
+                useAsEachRole(" --url https://localhost:" + ports.first());
+            } finally {
+                run("./sluice down --dir c");
+            }
+        }
+    }
+
+    private void useAsEachRole(String url) throws Exception {
+        Security keys = new Security(folder.resolve("keys"));
+        String as = url + " --ca keys/ca.pem --user ";
+        assertThat(run("./sluice status" + as + "read").failure()).contains("valid password");
+        password = keys.password("write");
+        assertThat(run("./sluice status --user write" + url).failure()).contains("no answer");
+        assertThat(run("seq 3000 | sed 's/.*/{\"n\": &}/' | gzip | ./sluice load items -" + as + "write")
+                        .succeeded()
+                        .output())
+                .contains("3,000 loaded, 0 rejected");
+        assertThat(run("./sluice drain node-1" + as + "write").failure()).contains("admin");
+        assertThat(run("./sluice drain nobody --cluster c").failure()).contains("no such node");
+        assertThat(run("./sluice drain node-1 --cluster c").succeeded().output())
+                .contains("node-1 is empty");
+        assertThat(run("./sluice status --all" + as + "write").output())
+                .containsPattern("node-1 +draining +default +0 +0 ")
+                .contains("items[0]");
+        assertThat(run("./sluice verify --cluster c").succeeded().output()).contains("No damage");
+    }
+
+    private Script run(String command) throws Exception {
+        ProcessBuilder builder = new ProcessBuilder("bash", "-c", command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true);
+        builder.environment().put("SLUICE_PASSWORD", password);
+        builder.environment().remove("SLUICE_CLASSPATH");
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return new Script(process.waitFor(), output);
+    }
+}

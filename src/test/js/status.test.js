@@ -1,0 +1,92 @@
+// Drives the status page in Chromium. MonitoringIT starts the cluster, with a replica that is cut off from the store.
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { env } from "node:process";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const browser = await chromium.launch({
+  executablePath: env.PATH.split(delimiter)
+    .map((folder) => join(folder, "chromium"))
+    .find(existsSync),
+  args: ["--disable-background-networking", "--disable-component-update", "--disable-quic", "--disable-sync"],
+});
+after(() => browser.close());
+
+async function open(answer) {
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  const problems = [];
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
+  page.on("request", (request) => request.url().startsWith(env.SLUICE_URL) || problems.push(request.url()));
+  if (answer) await page.route("**/_cluster/status", (route) => route.fulfill({ json: answer }));
+  await page.goto(`${env.SLUICE_URL}/_status`);
+  await page.locator(".shards").first().waitFor();
+  return { page, problems };
+}
+
+function cluster(name, shards) {
+  const copy = (number) => ({
+    node: name,
+    primary: number === 0,
+    state: "serving",
+    reason: name,
+    term: 1,
+    checkpoint: 9,
+    lag_millis: 0,
+    proof_age_millis: 1,
+    bytes: 1,
+    bytes_behind: 0,
+  });
+  const shard = (_, number) => ({
+    shard: number,
+    term: 1,
+    checkpoint: 9,
+    merges_in_flight: 0,
+    copies: [0, 1, 2, 3].map(copy),
+  });
+  return {
+    status: "green",
+    node: name,
+    controller: name,
+    nodes: [{ name, zone: name, answers: false, draining: false, request_share: 10 }],
+    indices: [{ name, status: "green", aliases: [name], shards: Array.from({ length: shards }, shard) }],
+  };
+}
+
+test("a real cluster's refusing replica comes first, with its reason", async () => {
+  const { page, problems } = await open();
+  assert.equal(await page.locator("#health").textContent(), "yellow");
+  assert.equal(await page.locator(".shards .refusing").count(), 1);
+  assert.match(await page.locator("#worst tr").nth(1).innerText(), new RegExp(`${env.SLUICE_CUT_OFF}\\s+refusing`));
+  assert.match(await page.locator("#shard").innerText(), /refuses searches/);
+  assert.match(await page.locator("#nodes").innerText(), /cannot reach the store/);
+  await page.locator("#filter").fill("no such name");
+  assert.equal(await page.locator(".shards").count(), 0);
+  assert.deepEqual(problems, []);
+});
+
+test("1,600 copies fit on one screen, and a click shows a shard", async () => {
+  const { page, problems } = await open(cluster("catalog", 400));
+  assert.equal(await page.locator(".shards .fresh").count(), 1600);
+  const last = page.locator(".shards button").last();
+  const box = await last.boundingBox();
+  assert.ok(box.y + box.height <= 900, `the last shard ends at ${box.y + box.height}`);
+  await last.click();
+  assert.match(await page.locator("#shard h2").innerText(), /catalog\[399]/);
+  assert.deepEqual(problems, []);
+});
+
+test("names stay text", async () => {
+  const name = `"><b id="bold">&amp;</b>`;
+  const { page } = await open(cluster(name, 1));
+  assert.equal(await page.locator("#bold").count(), 0);
+  assert.ok((await page.locator("#indices h2").textContent()).startsWith(name));
+});
+
+test("the page says so when its node stops answering", async () => {
+  const { page } = await open();
+  await page.route("**/_cluster/status", (route) => route.abort());
+  await page.getByText("out of date").waitFor();
+});
