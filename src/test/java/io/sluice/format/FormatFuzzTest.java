@@ -105,7 +105,7 @@ class FormatFuzzTest {
     private static <T> void fuzz(Stream<byte[]> objects, Function<byte[], T> decoder, Consumer<T> use) {
         List<byte[]> samples = objects.toList();
         Fuzzer.run(samples, bytes -> {
-            decoder.apply(bytes);
+            use.accept(decoder.apply(bytes));
             assertThat(samples).contains(bytes);
         });
         Fuzzer.run(samples, bytes -> use.accept(decoder.apply(repaired(bytes))));

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -15,11 +15,11 @@ import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
 /** Every object of a small bucket, as a release wrote it. {@link KeptBucketIT} says what is in it, and how to write one. */
-public record KeptBucket(SortedMap<String, byte[]> objects) {
+public record KeptBucket(NavigableMap<String, byte[]> objects) {
     private static final Path FILE = Path.of("src/test/resources/kept-buckets/0.1.0.zip");
 
     public static KeptBucket load() throws IOException {
-        SortedMap<String, byte[]> objects = new TreeMap<>();
+        NavigableMap<String, byte[]> objects = new TreeMap<>();
         try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(FILE))) {
             for (ZipEntry entry; (entry = zip.getNextEntry()) != null; )
                 objects.put(entry.getName(), zip.readAllBytes());
@@ -28,7 +28,7 @@ public record KeptBucket(SortedMap<String, byte[]> objects) {
     }
 
     static KeptBucket download(BlobStore store) {
-        SortedMap<String, byte[]> objects = new TreeMap<>();
+        NavigableMap<String, byte[]> objects = new TreeMap<>();
         keys(store).forEach(key -> objects.put(key, store.get(key).join().bytes()));
         return new KeptBucket(objects);
     }
