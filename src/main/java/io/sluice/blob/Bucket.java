@@ -33,6 +33,11 @@ public final class Bucket {
         return new Requests(fibers, new Sender(fibers, store, budget, health, priority, wanted), partBytes, null);
     }
 
+    /** Into how many ranges to divide a download, since the store limits the speed of each request. */
+    public int stripes(long bytes) {
+        return Math.clamp(bytes / partBytes, 1, RequestBudget.ALL_STREAMS);
+    }
+
     public RequestBudget budget() {
         return budget;
     }

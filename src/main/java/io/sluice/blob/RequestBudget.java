@@ -19,7 +19,7 @@ public final class RequestBudget {
     /** Merges leave streams free, so that a wave of them cannot keep a new copy waiting. */
     private static final int MERGE_STREAMS = 8;
 
-    private static final int ALL_STREAMS = 16;
+    static final int ALL_STREAMS = 16;
 
     private record Ticket(Priority priority, long order, Signal turn) {}
 

@@ -5,11 +5,13 @@ import io.sluice.blob.BlobStore.Body;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStore.Upload;
 import io.sluice.runtime.Fibers;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Store operations that end with a definite outcome, however many tries that takes. For fibers only. */
@@ -55,9 +57,11 @@ public final class Requests {
     public void read(String key, long end, Resumable target) {
         sender.send(end - target.nextOffset(), null, store -> {
             long from = target.nextOffset();
+            AtomicLong cursor = new AtomicLong(from);
+            BlobStore.Sink sink = (bytes, at, length) -> target.accept(cursor.getAndAdd(length), bytes, at, length);
             return from >= end
                     ? CompletableFuture.<Void>completedFuture(null)
-                    : store.read(key, from, end - from, target.sinkFrom(from));
+                    : store.read(key, from, end - from, sink);
         });
     }
 
@@ -168,12 +172,12 @@ public final class Requests {
         record Lost(Blob stored) implements Outcome {}
     }
 
-    /** The target of a download that survives cut connections. Neither method blocks. */
+    /** The target of a download that survives cut connections. */
     public interface Resumable {
-        /** The offset in the object of the first byte that is still needed. */
+        /** The offset in the object of the first byte that is still needed. It does not block. */
         long nextOffset();
 
-        /** A sink for bytes from that offset. The sink of an abandoned try may still be fed for a while. */
-        BlobStore.Sink sinkFrom(long offset);
+        /** Takes bytes that start at that offset in the object. An abandoned try may still bring some for a while. */
+        void accept(long offset, byte[] bytes, int from, int length) throws IOException;
     }
 }

@@ -6,17 +6,20 @@ import io.sluice.shard.ShardStorage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.CRC32C;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The two ways that a file from elsewhere becomes whole: it is downloaded, or found on disk and checked. */
 final class FileIntake {
+    /** At most this much of each stripe is fetched again after a crash. */
+    private static final long RECORD_EVERY_BYTES = 8 << 20;
+
     private final ShardFolder folder;
     private final long recordedFileBytes;
     /** The files being checked or downloaded. */
@@ -29,7 +32,7 @@ final class FileIntake {
         DOWNLOAD
     }
 
-    private record Progress(IndexFile file, long position, CRC32C checksum) {}
+    private record Progress(IndexFile file, List<StripeProgress> stripes) {}
 
     FileIntake(ShardFolder folder, long recordedFileBytes) {
         this.folder = folder;
@@ -53,8 +56,8 @@ final class FileIntake {
         Path path = folder.pathOf(file.name());
         try {
             FileStamp stamp = FileStamp.of(path);
-            // A short file may be an unfinished download. If its bytes are wrong, the download's checksum says so.
-            if (stamp.length() < file.length()) return;
+            // It may be an unfinished download. If its bytes are wrong, the download's checksum says so.
+            if (stamp.length() < file.length() || Files.exists(StripeProgress.recordOf(path))) return;
             if (stamp.length() == file.length() && adopt(file, path, stamp)) return;
         } catch (IOException e) {
             // An unreadable file is as good as a corrupt one, unless the fault is that the shard has closed.
@@ -76,32 +79,31 @@ final class FileIntake {
         return right;
     }
 
-    ShardStorage.Download download(IndexFile file) throws IOException {
+    ShardStorage.Download download(IndexFile file, int stripes) throws IOException {
         if (!claim(file.name(), Activity.DOWNLOAD)) throw new IOException(file.name() + " is being downloaded already");
         FileChannel channel = null;
         try {
             folder.keep(file.name());
-            if (folder.isWhole(file)) return new Finished(file);
-            boolean resumes = folder.isUnproven(file.name());
+            if (folder.isWhole(file)) {
+                release(file.name());
+                return new Finished();
+            }
+            Progress earlier = folder.isUnproven(file.name()) ? takePaused(file.name()) : null;
             channel = folder.openForWriting(file.name());
-            return new Receiving(channel, resumes ? progressOf(file, channel) : new Progress(file, 0, new CRC32C()));
+            boolean resumes = earlier != null
+                    && earlier.file().equals(file)
+                    && earlier.stripes().size() == stripes;
+            return new Receiving(
+                    channel,
+                    file,
+                    resumes
+                            ? earlier.stripes()
+                            : StripeProgress.load(folder.pathOf(file.name()), channel, file, stripes));
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(channel);
             release(file.name());
             throw e;
         }
-    }
-
-    private Progress progressOf(IndexFile file, FileChannel channel) throws IOException {
-        Progress progress = takePaused(file.name());
-        long size = channel.size();
-        if (progress == null || !progress.file().equals(file) || progress.position() > size) {
-            long position = size <= file.length() ? size : 0;
-            progress = new Progress(file, position, WholeFile.checksumOf(channel, position, Duration.ZERO));
-        }
-        // A write that hit a full disk may have left bytes that the checksum does not cover.
-        channel.truncate(progress.position());
-        return progress;
     }
 
     private synchronized @Nullable Progress takePaused(String name) {
@@ -142,29 +144,24 @@ final class FileIntake {
     private final class Receiving implements ShardStorage.Download {
         private final FileChannel channel;
         private final IndexFile file;
-        private final CRC32C checksum;
-        private long position;
+        private final List<StripeProgress> progress;
         private boolean closed;
 
-        Receiving(FileChannel channel, Progress progress) {
+        Receiving(FileChannel channel, IndexFile file, List<StripeProgress> progress) throws IOException {
             this.channel = channel;
-            this.file = progress.file();
-            this.checksum = progress.checksum();
-            this.position = progress.position();
+            this.file = file;
+            this.progress = progress;
+            record();
         }
 
         @Override
-        public long position() {
-            return position;
+        public List<Filling> stripes() {
+            return progress.stream().map(Filling::new).toList();
         }
 
-        @Override
-        public void append(byte[] bytes, int offset, int length) throws IOException {
-            folder.ensureOpen();
-            if (length > file.length() - position) throw tooLong(file);
-            SpillingOutput.writeFully(channel, position, bytes, offset, length);
-            checksum.update(bytes, offset, length);
-            position += length;
+        /** One stripe leaves no holes, so the file's length is its record. */
+        private void record() throws IOException {
+            if (progress.size() > 1) folder.recordProgress(file.name(), progress);
         }
 
         @Override
@@ -173,11 +170,12 @@ final class FileIntake {
             closed = true;
             try {
                 channel.close();
-                IndexFile received = new IndexFile(file.name(), position, (int) checksum.getValue());
+                IndexFile received = StripeProgress.describe(file.name(), progress);
                 if (!received.equals(file)) {
                     folder.discard(file.name());
                     throw new CorruptDataException("expected " + file + " but received " + received);
                 }
+                if (progress.size() > 1) Files.deleteIfExists(StripeProgress.recordOf(folder.pathOf(file.name())));
                 folder.markWhole(file);
                 folder.keep(file.name());
             } finally {
@@ -191,30 +189,47 @@ final class FileIntake {
             closed = true;
             try {
                 channel.close();
-                pause(new Progress(file, position, checksum));
+                pause(new Progress(file, progress));
+                record();
             } finally {
                 release(file.name());
+            }
+        }
+
+        private final class Filling implements ShardStorage.Stripe {
+            private final StripeProgress stripe;
+
+            Filling(StripeProgress stripe) {
+                this.stripe = stripe;
+            }
+
+            @Override
+            public long position() {
+                return stripe.position();
+            }
+
+            @Override
+            public long end() {
+                return stripe.end;
+            }
+
+            @Override
+            public void append(byte[] bytes, int offset, int length) throws IOException {
+                folder.ensureOpen();
+                long position = stripe.position();
+                if (length > stripe.end - position) throw tooLong(file);
+                SpillingOutput.writeFully(channel, position, bytes, offset, length);
+                stripe.add(bytes, offset, length);
+                if (position / RECORD_EVERY_BYTES != stripe.position() / RECORD_EVERY_BYTES) record();
             }
         }
     }
 
     /** The download of a file that became whole after the caller last asked. */
-    private final class Finished implements ShardStorage.Download {
-        private final IndexFile file;
-
-        Finished(IndexFile file) {
-            this.file = file;
-            release(file.name());
-        }
-
+    private record Finished() implements ShardStorage.Download {
         @Override
-        public long position() {
-            return file.length();
-        }
-
-        @Override
-        public void append(byte[] bytes, int offset, int length) {
-            if (length > 0) throw tooLong(file);
+        public List<ShardStorage.Stripe> stripes() {
+            return List.of();
         }
 
         @Override

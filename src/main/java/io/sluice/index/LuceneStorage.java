@@ -122,8 +122,8 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
-    public Download download(IndexFile file) throws IOException {
-        return intake.download(file);
+    public Download download(IndexFile file, int stripes) throws IOException {
+        return intake.download(file, stripes);
     }
 
     @Override

@@ -53,7 +53,8 @@ final class ShardFolder {
         mapped.setGroupingFunction(MMapDirectory.NO_GROUPING);
         Set<String> names = Set.of(mapped.listAll());
         for (String name : names) {
-            if (!name.endsWith(FileStamp.RECORD_SUFFIX)) unproven.add(name);
+            if (!name.endsWith(FileStamp.RECORD_SUFFIX) && !name.endsWith(StripeProgress.RECORD_SUFFIX))
+                unproven.add(name);
             else if (!names.contains(name.substring(0, name.lastIndexOf('.')))) Files.delete(path.resolve(name));
         }
         kept.addAll(unproven);
@@ -174,6 +175,16 @@ final class ShardFolder {
         file.recorded = true;
     }
 
+    /** Notes how far a download with holes has come, so that the next process can go on with it. */
+    synchronized void recordProgress(String name, List<StripeProgress> stripes) throws IOException {
+        if (closed) return;
+        Files.write(
+                StripeProgress.recordOf(pathOf(name)),
+                StripeProgress.encode(stripes),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+    }
+
     /** Deletes a file whoever holds it. Readers that have it open are not disturbed. */
     synchronized void discard(String name) {
         WholeFile removed = whole.remove(name);
@@ -181,6 +192,7 @@ final class ShardFolder {
         Path file = pathOf(name);
         try {
             if (removed == null || removed.recorded) Files.deleteIfExists(FileStamp.recordOf(file));
+            if (removed == null) Files.deleteIfExists(StripeProgress.recordOf(file));
             if (removed != null && removed.file.length() < SLOW_TO_FREE_BYTES) Files.delete(file);
             else deleteAndFreeLater(file);
         } catch (NoSuchFileException e) {

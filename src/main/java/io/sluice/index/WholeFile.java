@@ -37,16 +37,16 @@ final class WholeFile {
     static boolean matches(Path path, IndexFile file, Duration pause) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             return channel.size() == file.length()
-                    && (int) checksumOf(channel, file.length(), pause).getValue() == file.checksum();
+                    && (int) checksumOf(channel, 0, file.length(), pause).getValue() == file.checksum();
         }
     }
 
-    /** The running checksum of a file's first bytes. */
-    static CRC32C checksumOf(FileChannel channel, long length, Duration pause) throws IOException {
+    /** The running checksum of a range of a file. */
+    static CRC32C checksumOf(FileChannel channel, long start, long end, Duration pause) throws IOException {
         CRC32C checksum = new CRC32C();
-        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(length, CHECKSUM_BUFFER_BYTES));
-        for (long position = 0; position < length; position += buffer.limit()) {
-            buffer.clear().limit((int) Math.min(buffer.capacity(), length - position));
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(end - start, CHECKSUM_BUFFER_BYTES));
+        for (long position = start; position < end; position += buffer.limit()) {
+            buffer.clear().limit((int) Math.min(buffer.capacity(), end - position));
             if (channel.read(buffer, position) < 0) throw new EOFException("the file shrank while it was checked");
             checksum.update(buffer.flip());
             LockSupport.parkNanos(pause.toNanos());

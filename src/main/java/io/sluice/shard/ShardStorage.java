@@ -15,8 +15,12 @@ public interface ShardStorage {
     /** Whether the file is here whole. One left by an earlier process is checked first, and deleted if it is bad. */
     boolean has(IndexFile file) throws IOException;
 
-    /** Starts to receive a file, or continues from the bytes that an earlier download left. One at a time per file. */
-    Download download(IndexFile file) throws IOException;
+    /**
+     * Starts to receive a file, or continues from the bytes that an earlier download left. One at a time per file.
+     *
+     * @param stripes into how many equal ranges to divide it, which may then be filled side by side
+     */
+    Download download(IndexFile file, int stripes) throws IOException;
 
     /** Reads part of a file that a {@link Primary.Capture} or a held merge keeps alive. */
     InputStream read(IndexFile file, long offset, long length) throws IOException;
@@ -38,12 +42,20 @@ public interface ShardStorage {
 
     /** A file on its way in. Closing it unfinished keeps the bytes so far. */
     interface Download extends Closeable {
-        /** How many bytes are here already. */
-        long position();
-
-        void append(byte[] bytes, int offset, int length) throws IOException;
+        /** In the order of the file. There are none if the file is here whole already. */
+        List<? extends Stripe> stripes();
 
         /** Checks length and checksum. On a mismatch it drops the bytes and throws {@link CorruptDataException}. */
         void finish() throws IOException;
+    }
+
+    /** A range of a file that is filled from its start, by one thread at a time. */
+    interface Stripe {
+        /** The offset in the file of the first byte that it lacks. It does not block. */
+        long position();
+
+        long end();
+
+        void append(byte[] bytes, int offset, int length) throws IOException;
     }
 }

@@ -60,10 +60,12 @@ final class Bucket {
     }
 
     private void download(LuceneStorage storage, IndexFile file) throws IOException {
-        try (ShardStorage.Download download = storage.download(file)) {
-            int missing = (int) (file.length() - download.position());
-            download.append(content(file), (int) download.position(), missing);
-            bytesFetched.addAndGet(missing);
+        try (ShardStorage.Download download = storage.download(file, 1)) {
+            for (ShardStorage.Stripe stripe : download.stripes()) {
+                int missing = (int) (file.length() - stripe.position());
+                stripe.append(content(file), (int) stripe.position(), missing);
+                bytesFetched.addAndGet(missing);
+            }
             download.finish();
         }
     }

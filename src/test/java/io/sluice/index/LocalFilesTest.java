@@ -60,9 +60,10 @@ class LocalFilesTest {
 
     /** Sends the file's bytes up to {@code end}, finishes if that is all, and returns where it began. */
     private long receive(IndexFile file, int end) throws IOException {
-        try (ShardStorage.Download download = storage.download(file)) {
-            int start = (int) download.position();
-            download.append(content((int) file.length()), start, end - start);
+        try (ShardStorage.Download download = storage.download(file, 1)) {
+            ShardStorage.Stripe stripe = download.stripes().getFirst();
+            int start = (int) stripe.position();
+            stripe.append(content((int) file.length()), start, end - start);
             if (end == file.length()) download.finish();
             return start;
         }
@@ -98,12 +99,74 @@ class LocalFilesTest {
         }
     }
 
+    /** Brings each stripe, last first, to that many tenths of its length, and returns how many bytes that took. */
+    private long receiveStriped(IndexFile file, int count, int tenths) throws IOException {
+        byte[] content = content((int) file.length());
+        long sent = 0;
+        try (ShardStorage.Download download = storage.download(file, count)) {
+            for (ShardStorage.Stripe stripe : download.stripes().reversed()) {
+                int length = (int) (stripe.end() - file.length() / count * (10 - tenths) / 10 - stripe.position());
+                stripe.append(content, (int) stripe.position(), length);
+                sent += length;
+            }
+            if (tenths == 10) download.finish();
+        }
+        return sent;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 7, 16})
+    void stripesResumeInThisProcessAndTheNext(int count) throws IOException {
+        IndexFile file = file(100_003);
+        long sent = receiveStriped(file, count, 5) + receiveStriped(file, count, 9);
+        storage.close(false);
+        open();
+        assertThat(storage.has(file)).isFalse();
+        assertThat(sent + receiveStriped(file, count, 10)).isEqualTo(file.length());
+        assertThat(storage.has(file)).isTrue();
+        assertThat(pathOf(file)).hasBinaryContent(content(100_003));
+        assertThat(StripeProgress.recordOf(pathOf(file))).doesNotExist();
+    }
+
+    @Test
+    void aFileWithHolesIsNeverTakenForWhole() throws IOException {
+        IndexFile file = file(1000);
+        try (ShardStorage.Download download = storage.download(file, 2)) {
+            download.stripes().getLast().append(content(1000), 500, 500);
+        }
+        storage.close(false);
+        open();
+        assertThat(storage.has(file)).isFalse();
+        assertThat(receiveStriped(file, 2, 10)).isEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aFileThatIsDividedAnewStartsAgain(int count) throws IOException {
+        IndexFile file = file(1000);
+        receiveStriped(file, 4, 5);
+        assertThat(receiveStriped(file, count, 10)).isEqualTo(1000);
+    }
+
+    @Test
+    void stripesThatRottedBetweenProcessesAreDropped() throws IOException {
+        IndexFile file = file(1000);
+        receiveStriped(file, 4, 5);
+        storage.close(false);
+        Shards.flipBit(pathOf(file), 510);
+        open();
+        assertThatThrownBy(() -> receiveStriped(file, 4, 10)).isInstanceOf(CorruptDataException.class);
+        assertThat(folder).isEmptyDirectory();
+        assertThat(receiveStriped(file, 4, 10)).isEqualTo(1000);
+    }
+
     @Test
     void wrongBytesAreDropped() throws IOException {
         IndexFile file = file(1000);
-        try (ShardStorage.Download download = storage.download(file)) {
-            assertThatThrownBy(() -> download.append(new byte[1001], 0, 1001)).isInstanceOf(CorruptDataException.class);
-            download.append(new byte[1000], 0, 1000);
+        try (ShardStorage.Download download = storage.download(file, 1)) {
+            ShardStorage.Stripe stripe = download.stripes().getFirst();
+            assertThatThrownBy(() -> stripe.append(new byte[1001], 0, 1001)).isInstanceOf(CorruptDataException.class);
+            stripe.append(new byte[1000], 0, 1000);
             assertThatThrownBy(download::finish).isInstanceOf(CorruptDataException.class);
         }
         assertThat(storage.has(file)).isFalse();
@@ -112,8 +175,8 @@ class LocalFilesTest {
 
     @Test
     void aFileIsReceivedOnceAtATime() throws IOException {
-        try (ShardStorage.Download _ = storage.download(file(1000))) {
-            assertThatThrownBy(() -> storage.download(file(1000))).hasMessageContaining("already");
+        try (ShardStorage.Download _ = storage.download(file(1000), 1)) {
+            assertThatThrownBy(() -> storage.download(file(1000), 1)).hasMessageContaining("already");
             assertThat(storage.has(file(1000))).isFalse();
         }
     }

@@ -79,8 +79,9 @@ final class MeasuredShard implements Closeable {
 
     private void copy(IndexFile file) throws IOException {
         try (InputStream in = primary.read(file, 0, file.length());
-                ShardStorage.Download download = replica.download(file)) {
-            for (int count = in.read(buffer); count > 0; count = in.read(buffer)) download.append(buffer, 0, count);
+                ShardStorage.Download download = replica.download(file, 1)) {
+            ShardStorage.Stripe stripe = download.stripes().getFirst();
+            for (int count = in.read(buffer); count > 0; count = in.read(buffer)) stripe.append(buffer, 0, count);
             download.finish();
         }
         if (file.length() > 4 << 20) add("files over 4 MB per 1000", 1000);

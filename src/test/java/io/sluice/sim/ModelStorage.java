@@ -21,13 +21,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** A shard's disk and reader in the model, where a file is a list of operation ids. */
 final class ModelStorage implements ShardStorage {
     /** What survives a restart: whole files, and the starts of unfinished ones. */
-    record Folder(SortedMap<String, byte[]> files, SortedMap<String, ByteArrayOutputStream> partial) {
+    record Folder(SortedMap<String, byte[]> files, SortedMap<String, List<ByteArrayOutputStream>> partial) {
         Folder() {
             this(new TreeMap<>(), new TreeMap<>());
         }
@@ -112,33 +113,58 @@ final class ModelStorage implements ShardStorage {
     }
 
     @Override
-    public Download download(IndexFile file) {
+    public Download download(IndexFile file, int count) {
         if (!downloading.add(file.name())) throw new AssertionError("two downloads of " + file.name());
-        ByteArrayOutputStream received =
-                folder.partial().computeIfAbsent(file.name(), _ -> new ByteArrayOutputStream());
+        List<ByteArrayOutputStream> received = folder.partial()
+                .compute(
+                        file.name(),
+                        (_, earlier) -> earlier != null && earlier.size() == count
+                                ? earlier
+                                : Stream.generate(ByteArrayOutputStream::new)
+                                        .limit(count)
+                                        .toList());
         return new Download() {
             @Override
+            public List<Stripe> stripes() {
+                return IntStream.range(0, count)
+                        .mapToObj(i ->
+                                stripe(file.length() * i / count, file.length() * (i + 1) / count, received.get(i)))
+                        .toList();
+            }
+
+            @Override
+            public void finish() {
+                folder.partial().remove(file.name());
+                ByteArrayOutputStream whole = new ByteArrayOutputStream();
+                received.forEach(stripe -> whole.writeBytes(stripe.toByteArray()));
+                if (!describe(file.name(), whole.toByteArray()).equals(file))
+                    throw new AssertionError("wrong bytes for " + file);
+                folder.files().put(file.name(), whole.toByteArray());
+            }
+
+            @Override
+            public void close() {
+                downloading.remove(file.name());
+            }
+        };
+    }
+
+    private Stripe stripe(long start, long end, ByteArrayOutputStream received) {
+        return new Stripe() {
+            @Override
             public long position() {
-                return received.size();
+                return start + received.size();
+            }
+
+            @Override
+            public long end() {
+                return end;
             }
 
             @Override
             public void append(byte[] bytes, int offset, int length) throws IOException {
                 checkSpace();
                 received.write(bytes, offset, length);
-            }
-
-            @Override
-            public void finish() {
-                folder.partial().remove(file.name());
-                if (!describe(file.name(), received.toByteArray()).equals(file))
-                    throw new AssertionError("wrong bytes for " + file);
-                folder.files().put(file.name(), received.toByteArray());
-            }
-
-            @Override
-            public void close() {
-                downloading.remove(file.name());
             }
         };
     }

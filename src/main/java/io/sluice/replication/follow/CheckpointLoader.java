@@ -41,7 +41,7 @@ final class CheckpointLoader {
         this.node = node;
         this.shard = shard;
         this.storage = storage;
-        this.downloader = new Downloader(node.fibers(), storage);
+        this.downloader = new Downloader(node, storage);
         this.merges = new MergePrefetch(node, storage, downloader);
     }
 

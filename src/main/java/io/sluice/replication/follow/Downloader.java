@@ -1,21 +1,28 @@
 package io.sluice.replication.follow;
 
+import io.sluice.blob.Bucket;
 import io.sluice.blob.Requests;
 import io.sluice.format.StoredFile;
+import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /** Brings files from the bucket, or from a slice in memory, to one shard's disk. */
 final class Downloader {
     private final Fibers fibers;
+    private final Bucket bucket;
     private final ShardStorage storage;
     private final AtomicLong bytesFetched = new AtomicLong();
 
-    Downloader(Fibers fibers, ShardStorage storage) {
-        this.fibers = fibers;
+    Downloader(NodeContext node, ShardStorage storage) {
+        this.fibers = node.fibers();
+        this.bucket = node.bucket();
         this.storage = storage;
     }
 
@@ -31,9 +38,14 @@ final class Downloader {
 
     /** Objects are fetched side by side. If one fails the others are still finished, and kept. */
     void fetch(List<StoredFile> files, Requests requests) {
-        fibers.awaitAll(Spans.of(files, StoredFile::extent).stream()
-                .map(span -> fibers.run(() -> fetchSpan(span, requests)))
-                .toList());
+        Map<Boolean, List<StoredFile>> byStriping =
+                files.stream().collect(Collectors.partitioningBy(file -> stripes(file) > 1));
+        List<CompletableFuture<Void>> fetches = new ArrayList<>();
+        for (StoredFile file : byStriping.getOrDefault(true, List.of()))
+            fetches.add(fibers.run(() -> fetchStriped(file, requests)));
+        for (Spans.Span<StoredFile> span : Spans.of(byStriping.getOrDefault(false, List.of()), StoredFile::extent))
+            fetches.add(fibers.run(() -> fetchSpan(span, requests)));
+        fibers.awaitAll(fetches);
     }
 
     /** The files are in the slice. */
@@ -51,6 +63,32 @@ final class Downloader {
 
     long bytesFetched() {
         return bytesFetched.get();
+    }
+
+    private int stripes(StoredFile file) {
+        return bucket.stripes(file.file().length());
+    }
+
+    private void fetchStriped(StoredFile file, Requests requests) {
+        ShardStorage.Download download = fibers.call(() -> storage.download(file.file(), stripes(file)));
+        try {
+            fibers.awaitAll(download.stripes().stream()
+                    .filter(stripe -> stripe.position() < stripe.end())
+                    .map(stripe -> fibers.run(() -> fetchStripe(file, stripe, requests)))
+                    .toList());
+            fibers.perform(download::finish);
+        } finally {
+            fibers.perform(download::close);
+        }
+    }
+
+    private void fetchStripe(StoredFile file, ShardStorage.Stripe stripe, Requests requests) {
+        StripeReceiver receiver = new StripeReceiver(file, stripe, bytesFetched::addAndGet);
+        try {
+            requests.read(file.key(), receiver.end(), receiver);
+        } finally {
+            fibers.perform(receiver::close);
+        }
     }
 
     private void fetchSpan(Spans.Span<StoredFile> span, Requests requests) {

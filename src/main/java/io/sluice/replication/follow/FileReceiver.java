@@ -1,6 +1,5 @@
 package io.sluice.replication.follow;
 
-import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.common.CorruptDataException;
 import io.sluice.format.StoredFile;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,18 +37,12 @@ final class FileReceiver implements Requests.Resumable, Closeable {
     }
 
     @Override
-    public BlobStore.Sink sinkFrom(long offset) {
-        AtomicLong cursor = new AtomicLong(offset);
-        return (bytes, from, length) -> accept(cursor.getAndAdd(length), bytes, from, length);
-    }
-
-    /** Takes bytes that start at {@code offset} in the object. */
-    synchronized void accept(long offset, byte[] bytes, int from, int length) throws IOException {
+    public synchronized void accept(long offset, byte[] bytes, int from, int length) throws IOException {
         long end = offset + length;
         try {
             while (current != null && offset <= nextOffset && nextOffset < end) {
                 int count = (int) (Math.min(end, remaining.element().extent().end()) - nextOffset);
-                current.append(bytes, from + (int) (nextOffset - offset), count);
+                current.stripes().getFirst().append(bytes, from + (int) (nextOffset - offset), count);
                 progress.accept(count);
                 advance();
             }
@@ -70,9 +62,10 @@ final class FileReceiver implements Requests.Resumable, Closeable {
     private synchronized void advance() throws IOException {
         while (!remaining.isEmpty()) {
             StoredFile file = remaining.element();
-            if (current == null) current = storage.download(file.file());
-            if (current.position() < file.file().length()) {
-                nextOffset = file.offset() + current.position();
+            if (current == null) current = storage.download(file.file(), 1);
+            List<? extends ShardStorage.Stripe> only = current.stripes();
+            if (!only.isEmpty() && only.getFirst().position() < file.file().length()) {
+                nextOffset = file.offset() + only.getFirst().position();
                 return;
             }
             try (ShardStorage.Download whole = current) {
