@@ -35,7 +35,12 @@ public final class Bucket {
 
     /** Into how many ranges to divide a download, since the store limits the speed of each request. */
     public int stripes(long bytes) {
-        return Math.clamp(bytes / partBytes, 1, RequestBudget.ALL_STREAMS);
+        return Math.clamp(bytes / partBytes, 1, Priority.RECOVERY.streams);
+    }
+
+    /** For the upload or download of a merged segment. */
+    public Priority mergePriority(long bytes) {
+        return bytes > partBytes ? Priority.LARGE_MERGE : Priority.MERGE;
     }
 
     public RequestBudget budget() {

@@ -1,10 +1,25 @@
 package io.sluice.blob;
 
-/** The order in which a node spends its share of the request cap. */
+/**
+ * The order in which a node spends its share of the request cap. Each priority also has streams of its own, since a
+ * transfer can hold one for minutes, and a short one must not wait for that.
+ */
 public enum Priority {
     /** Freshness proofs, the log, checkpoints and takeover. These never queue, and have their own connections. */
-    URGENT,
-    RECOVERY,
-    MERGE,
-    CLEANUP
+    URGENT(Integer.MAX_VALUE),
+    /** A serving copy that lacks too much to fetch as urgent. */
+    CATCH_UP(16),
+    /** A copy that is not serving yet. */
+    RECOVERY(16),
+    MERGE(8),
+    /** A merged segment of more than one part. */
+    LARGE_MERGE(8),
+    CLEANUP(8);
+
+    /** How many of its requests may be under way on a node. */
+    final int streams;
+
+    Priority(int streams) {
+        this.streams = streams;
+    }
 }

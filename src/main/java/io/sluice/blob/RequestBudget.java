@@ -2,8 +2,11 @@ package io.sluice.blob;
 
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spends a node's share of the store's request cap. Urgent requests go at once and use the share up; the others queue
@@ -16,23 +19,16 @@ public final class RequestBudget {
     /** Background work gets a request this often even with no share left, so that it always ends. */
     private static final long STARVATION_MILLIS = 1_000;
 
-    /** Merges leave streams free, so that a wave of them cannot keep a new copy waiting. */
-    private static final int MERGE_STREAMS = 8;
-
-    static final int ALL_STREAMS = 16;
-
-    private record Ticket(Priority priority, long order, Signal turn) {}
-
     private final Fibers fibers;
     private final Pressure pressure = new Pressure();
-    private final PriorityQueue<Ticket> queue =
-            new PriorityQueue<>(Comparator.comparing(Ticket::priority).thenComparingLong(Ticket::order));
+    /** Each waiter's signal, oldest first. */
+    private final Map<Priority, Deque<Signal>> queues = new EnumMap<>(Priority.class);
+
+    private final Map<Priority, Integer> streams = new EnumMap<>(Priority.class);
     private double sharePerSecond = 10;
     private double tokens = MIN_BURST;
     private long refilledAt;
     private long grantedAt;
-    private long tickets;
-    private int streams;
 
     RequestBudget(Fibers fibers) {
         this.fibers = fibers;
@@ -66,26 +62,25 @@ public final class RequestBudget {
 
     void release(Priority priority) {
         if (priority == Priority.URGENT) return;
-        streams--;
+        streams.merge(priority, -1, Integer::sum);
         wakeFirst();
     }
 
     private void awaitTurn(Priority priority, Runnable checkWanted) {
-        Ticket ticket = new Ticket(priority, tickets++, new Signal(fibers));
-        int streamLimit = priority == Priority.MERGE ? MERGE_STREAMS : ALL_STREAMS;
-        queue.add(ticket);
+        Signal turn = new Signal(fibers);
+        Deque<Signal> queue = queues.computeIfAbsent(priority, _ -> new ArrayDeque<>());
+        queue.add(turn);
         try {
             while (true) {
                 checkWanted.run();
-                boolean next = ticket.equals(queue.peek()) && streams < streamLimit;
-                long wait = next ? millisUntilToken() : STARVATION_MILLIS;
+                long wait = turn.equals(first()) ? millisUntilToken() : STARVATION_MILLIS;
                 if (wait <= 0) break;
-                ticket.turn().await(wait);
+                turn.await(wait);
             }
-            streams++;
+            streams.merge(priority, 1, Integer::sum);
             grantedAt = fibers.millis();
         } finally {
-            queue.remove(ticket);
+            queue.remove(turn);
             wakeFirst();
         }
     }
@@ -108,7 +103,17 @@ public final class RequestBudget {
     }
 
     private void wakeFirst() {
-        Ticket first = queue.peek();
-        if (first != null) first.turn().raise();
+        Signal first = first();
+        if (first != null) first.raise();
+    }
+
+    /** The next to be given a token: the oldest waiter of the highest priority that has a free stream. */
+    private @Nullable Signal first() {
+        for (Map.Entry<Priority, Deque<Signal>> queue : queues.entrySet()) {
+            Priority priority = queue.getKey();
+            if (!queue.getValue().isEmpty() && streams.getOrDefault(priority, 0) < priority.streams)
+                return queue.getValue().getFirst();
+        }
+        return null;
     }
 }

@@ -1,5 +1,7 @@
 package io.sluice.index;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,12 +26,12 @@ final class StripeProgress {
     final long start;
     final long end;
     private final CRC32C checksum;
-    private volatile long position;
+    private final AtomicLong position;
 
     private StripeProgress(long start, long end, long position, CRC32C checksum) {
         this.start = start;
         this.end = end;
-        this.position = position;
+        this.position = new AtomicLong(position);
         this.checksum = checksum;
     }
 
@@ -61,7 +63,7 @@ final class StripeProgress {
 
     static byte[] encode(List<StripeProgress> stripes) {
         ByteBuffer record = ByteBuffer.allocate(stripes.size() * Long.BYTES);
-        stripes.forEach(stripe -> record.putLong(stripe.position));
+        stripes.forEach(stripe -> record.putLong(stripe.position()));
         return record.array();
     }
 
@@ -70,7 +72,7 @@ final class StripeProgress {
         long length = 0;
         int checksum = 0;
         for (StripeProgress stripe : stripes) {
-            long bytes = stripe.position - stripe.start;
+            long bytes = stripe.position() - stripe.start;
             checksum = shift(checksum, bytes) ^ (int) stripe.checksum.getValue();
             length += bytes;
         }
@@ -78,12 +80,12 @@ final class StripeProgress {
     }
 
     long position() {
-        return position;
+        return position.get();
     }
 
     void add(byte[] bytes, int offset, int length) {
         checksum.update(bytes, offset, length);
-        position = position + length;
+        position.addAndGet(length);
     }
 
     /** What a checksum contributes to that of a text which goes on for so many more bytes. */

@@ -51,6 +51,21 @@ final class RequestBudgetTest {
         assertThat(granted).hasSizeLessThan(50).endsWith(Priority.RECOVERY);
     }
 
+    @Test
+    void longTransfersKeepOnlyTheirOwnKindWaiting() {
+        budget.setShare(1_000);
+        ask(Priority.RECOVERY, 50, 60_000);
+        ask(Priority.LARGE_MERGE, 50, 60_000);
+        world.runFor(1_000);
+        assertThat(granted).hasSize(Priority.RECOVERY.streams + Priority.LARGE_MERGE.streams);
+        granted.clear();
+
+        List<Priority> others = List.of(Priority.CATCH_UP, Priority.MERGE, Priority.CLEANUP);
+        others.forEach(priority -> ask(priority, 1, 0));
+        world.runFor(10);
+        assertThat(granted).containsExactlyInAnyOrderElementsOf(others);
+    }
+
     private void ask(Priority priority, int requests, long millisEach) {
         for (int i = 0; i < requests; i++) {
             fibers.start(() -> {

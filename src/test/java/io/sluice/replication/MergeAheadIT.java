@@ -2,6 +2,7 @@ package io.sluice.replication;
 
 import static io.sluice.launch.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.format.StoredFile;
@@ -9,6 +10,8 @@ import io.sluice.launch.TestCluster;
 import io.sluice.shard.IndexFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -40,6 +43,17 @@ final class MergeAheadIT {
         assertRefreshesGoOn(shop, primary);
         assertThat(shop.manifest().files()).doesNotContainAnyElementsOf(merged);
         assertThat(merge).isNotDone();
+
+        // Every replica loses its proof. That must not release the merge, or none could serve again without it.
+        cluster.storeFaults("{\"methods\": [\"GET\"], \"outage\": \"refuse\"}");
+        eventually(() -> assertThat(cluster.callOn(primary, "GET", "/_cat/segment_replication?format=json", "")
+                        .ok()
+                        .findValuesAsText("refusing"))
+                .containsOnly("true"));
+        assertThatThrownBy(() -> merge.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        cluster.storeFaults("{\"keyPattern\": \"/segments/\", \"methods\": [\"GET\"], \"outage\": \"refuse\"}");
+        eventually(() -> cluster.nodeNames().forEach(shop::assertCompleteOn));
+        assertThat(shop.manifest().files()).doesNotContainAnyElementsOf(merged);
 
         cluster.storeFaults("{}");
         merge.join();

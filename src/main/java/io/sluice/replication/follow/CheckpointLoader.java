@@ -112,7 +112,8 @@ final class CheckpointLoader {
             long bytes =
                     missing.stream().mapToLong(stored -> stored.file().length()).sum();
             fetchedWhenDone = downloader.bytesFetched() + bytes;
-            Priority priority = urgent && bytes <= URGENT_BYTES ? Priority.URGENT : Priority.RECOVERY;
+            Priority priority =
+                    !urgent ? Priority.RECOVERY : bytes <= URGENT_BYTES ? Priority.URGENT : Priority.CATCH_UP;
             downloader.fetch(missing, node.bucket().requests(priority, wanted));
             fetchedWhenDone = 0;
         }

@@ -111,13 +111,13 @@ final class MergePrefetch {
     }
 
     private void fetch(Merge merge) {
+        List<IndexFile> segment = merge.files.stream().map(StoredFile::file).toList();
+        Priority priority = node.bucket().mergePriority(IndexFile.totalLength(segment));
         while (!merge.stopped && !merge.ready && merge.goneAt == null) {
             try {
                 downloader.fetch(
-                        downloader.missing(merge.files), node.bucket().requests(Priority.MERGE, () -> !merge.stopped));
-                node.fibers()
-                        .perform(() -> storage.warm(
-                                merge.files.stream().map(StoredFile::file).toList()));
+                        downloader.missing(merge.files), node.bucket().requests(priority, () -> !merge.stopped));
+                node.fibers().perform(() -> storage.warm(segment));
                 merge.ready = true;
             } catch (CancellationException _) {
                 return;

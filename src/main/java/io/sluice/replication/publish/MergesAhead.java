@@ -2,13 +2,14 @@ package io.sluice.replication.publish;
 
 import io.sluice.blob.Priority;
 import io.sluice.format.StoredFile;
-import io.sluice.replication.message.CopyReport;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
 /** Holds a shard's large merges back until its replicas have them, while refreshes go on with the old segments (L1). */
@@ -65,10 +66,12 @@ final class MergesAhead {
     void admit(List<IndexFile> segment) {
         inFlight++;
         try {
-            Merge merge = new Merge(objects.store(Priority.MERGE, bundle -> bundle.addFiles(storage, segment)));
+            Set<String> healthyAtStart = roster.healthyReplicas(node.name(), node.now());
+            Priority priority = node.bucket().mergePriority(IndexFile.totalLength(segment));
+            Merge merge = new Merge(objects.store(priority, bundle -> bundle.addFiles(storage, segment)));
             places.add(merge.files, node.now());
             pending.add(merge);
-            awaitReplicas(merge.files.getFirst().key());
+            awaitReplicas(merge.files.getFirst().key(), healthyAtStart);
             merge.admittedAt = node.now();
         } finally {
             inFlight--;
@@ -89,16 +92,22 @@ final class MergesAhead {
         return inFlight;
     }
 
-    /** Waiting costs only a few more segments, while a replica that is left behind stalls, so it waits generously. */
-    private void awaitReplicas(String key) {
+    /**
+     * Waiting costs only a few more segments, while a replica that is left behind stalls, so it waits generously. A
+     * replica that stops serving meanwhile is still waited for, or a short outage of the store would release the merge
+     * to no replica at all, and none could serve until it had fetched it.
+     */
+    private void awaitReplicas(String key, Set<String> healthyAtStart) {
+        Set<String> onceHealthy = new TreeSet<>(healthyAtStart);
         long start = node.now();
         long deadline = start + LONGEST_WAIT_MILLIS;
         while (wanted.getAsBoolean() && node.now() < deadline) {
-            List<CopyReport> healthy = roster.healthyReplicas(node.name(), node.now());
-            long ready = healthy.stream()
-                    .filter(report -> report.mergesReady().contains(key))
+            onceHealthy.addAll(roster.healthyReplicas(node.name(), node.now()));
+            List<String> awaited = onceHealthy.stream().filter(roster::isListed).toList();
+            long ready = awaited.stream()
+                    .filter(replica -> roster.hasMerge(replica, key))
                     .count();
-            if (ready == healthy.size()) return;
+            if (ready == awaited.size()) return;
             if (ready > 0) deadline = Math.min(deadline, node.now() + (node.now() - start) + STRAGGLER_MILLIS);
             node.fibers().sleep(POLL_MILLIS);
         }

@@ -9,10 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * A shard's copies, as its writer knows them. A copy may serve only on the strength of a head that lists it, so the
@@ -117,13 +119,21 @@ final class Roster {
                 .orElse(CheckpointId.NONE);
     }
 
-    /** The last report of each other node that is serving and in touch. */
-    List<CopyReport> healthyReplicas(String self, long now) {
+    /** The other nodes that are serving and in touch. */
+    Set<String> healthyReplicas(String self, long now) {
         return listed.stream()
                 .filter(node -> !node.equals(self) && heardWithin(node, Freshness.LIMIT_MILLIS, now))
-                .map(node -> Objects.requireNonNull(heard.get(node)).report())
-                .filter(CopyReport::serving)
-                .toList();
+                .filter(node -> Objects.requireNonNull(heard.get(node)).report().serving())
+                .collect(Collectors.toSet());
+    }
+
+    boolean isListed(String node) {
+        return listed.contains(node);
+    }
+
+    boolean hasMerge(String node, String key) {
+        Heard last = heard.get(node);
+        return last != null && last.report().mergesReady().contains(key);
     }
 
     private boolean heardWithin(String node, long millis, long now) {
