@@ -90,15 +90,13 @@ final class FileIntake {
             }
             Progress earlier = folder.isUnproven(file.name()) ? takePaused(file.name()) : null;
             channel = folder.openForWriting(file.name());
-            boolean resumes = earlier != null
+            if (earlier != null
                     && earlier.file().equals(file)
-                    && earlier.stripes().size() == stripes;
+                    && earlier.stripes().size() == stripes) {
+                return new Receiving(channel, file, earlier.stripes());
+            }
             return new Receiving(
-                    channel,
-                    file,
-                    resumes
-                            ? earlier.stripes()
-                            : StripeProgress.load(folder.pathOf(file.name()), channel, file, stripes));
+                    channel, file, StripeProgress.load(folder.pathOf(file.name()), channel, file, stripes));
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(channel);
             release(file.name());

@@ -1,7 +1,5 @@
 package io.sluice.index;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 
 /**
