@@ -9,7 +9,8 @@ public final class Progress implements AutoCloseable {
     private static final int WIDTH = 24;
 
     private final boolean terminal;
-    private long dueNanos = System.nanoTime();
+    private final long gapNanos;
+    private long dueNanos;
     private boolean drawn;
 
     /** Error Prone knows JDK 22 to 24, which gave a console even to a process without a terminal. */
@@ -17,12 +18,14 @@ public final class Progress implements AutoCloseable {
     public Progress() {
         Console console = System.console();
         terminal = console != null && console.isTerminal();
+        gapNanos = Duration.ofMillis(terminal ? 200 : 5_000).toNanos();
+        dueNanos = System.nanoTime() + gapNanos;
     }
 
     /** Shows the text, and a bar unless the total is unknown, which 0 stands for. */
     public synchronized void show(long done, long total, Supplier<String> text) {
         if (System.nanoTime() - dueNanos < 0) return;
-        dueNanos = System.nanoTime() + Duration.ofMillis(terminal ? 200 : 5_000).toNanos();
+        dueNanos = System.nanoTime() + gapNanos;
         int percent = total == 0 ? 0 : Math.clamp(100 * done / total, 0, 100);
         int filled = percent * WIDTH / 100;
         String bar = total == 0 ? "" : "[" + "#".repeat(filled) + "-".repeat(WIDTH - filled) + "] " + percent + "% ";

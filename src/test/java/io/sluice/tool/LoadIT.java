@@ -84,6 +84,8 @@ class LoadIT {
         assertThat(load("other", "{\"index\":{}}\n{}\n".getBytes(StandardCharsets.UTF_8))
                         .failure())
                 .contains("bulk action");
+        assertThat(load("other", "[\n{}\n]".getBytes(StandardCharsets.UTF_8)).failure())
+                .contains("JSON array");
         byte[] whole = gzip("{}\n".repeat(100).getBytes(StandardCharsets.UTF_8));
         assertThat(load("other", Arrays.copyOf(whole, whole.length - 10)).failure())
                 .contains("cannot read the input");

@@ -67,6 +67,9 @@ final class ItemParser {
     Item parse(Lines.Line line) throws BadLineException, IOException {
         String text = decode(line);
         if (text.isEmpty()) return null;
+        if (line.number() == 1 && text.startsWith("["))
+            throw new IOException(
+                    "the input is a JSON array, and this command wants one document a line. Convert it with jq -c '.[]'");
         JsonNode document = read(text);
         if (line.number() == 1
                 && document.size() == 1
@@ -104,7 +107,7 @@ final class ItemParser {
             return EXACT_NUMBERS.readTree(text);
         } catch (JacksonException e) {
             throw new BadLineException("not one JSON object: "
-                    + e.getOriginalMessage().replaceFirst("(?s) \\((start marker|bound as).*", ""));
+                    + e.getOriginalMessage().replaceFirst("(?s)( \\(start marker| \\(bound as|: enable `).*", ""));
         }
     }
 
