@@ -119,6 +119,7 @@ public final class Rig implements Closeable {
         if (!proxies.isEmpty()) killAll();
         Runtime.getRuntime().removeShutdownHook(killOnExit);
         network.close();
+        clocks.close();
     }
 
     private Http store() {

@@ -4,13 +4,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.io.Closeable;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Sets single processes' wall clocks with libfaketime. The machine's clock and monotonic time are left alone. */
-final class WallClocks {
+final class WallClocks implements Closeable {
+    /**
+     * Stands in for java, so that only the JVM gets the library. Launch scripts that had it would share one semaphore,
+     * and the first to exit would remove it under the others.
+     */
+    private static final String JAVA = """
+            #!/bin/sh
+            echo $$ >>"$CLOCK_PIDS"
+            LD_PRELOAD=$CLOCK_LIBRARY exec "$CLOCK_JDK/bin/java" "$@"
+            """;
+
     private final Path directory;
     private final Optional<Path> library = Stream.of("x86_64", "aarch64")
             .map(machine -> Path.of("/usr/lib", machine + "-linux-gnu", "faketime/libfaketimeMT.so.1"))
@@ -27,14 +39,15 @@ final class WallClocks {
                 "clock jumps need libfaketime ('apt install libfaketime'); leave them out with --without clock_jump"));
         set(name, 0);
         return Map.of(
-                "LD_PRELOAD", found.toString(),
+                "JAVA_HOME", standInJdk().toString(),
+"CLOCK_JDK", System.getProperty("java.home"),
+"CLOCK_LIBRARY", found.toString(),
+"CLOCK_PIDS", pids().toString(),
                 "FAKETIME_TIMESTAMP_FILE", file(name).toString(),
                 "FAKETIME_CACHE_DURATION", "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC", "1",
                 // That workaround makes the JVM's timed waits return at once.
-                "FAKETIME_FORCE_MONOTONIC_FIX", "0",
-                // Otherwise a killed process leaves shared memory behind.
-                "FAKETIME_DISABLE_SHM", "1");
+                "FAKETIME_FORCE_MONOTONIC_FIX", "0");
     }
 
     void set(String name, long offsetSeconds) {
@@ -44,6 +57,33 @@ final class WallClocks {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Removes the shared memory that the library leaves behind in a killed process. */
+    @Override
+    public void close() throws IOException {
+        if (!Files.exists(pids())) return;
+        for (String pid : Files.readAllLines(pids())) {
+            Files.deleteIfExists(Path.of("/dev/shm/faketime_shm_" + pid));
+            Files.deleteIfExists(Path.of("/dev/shm/sem.faketime_sem_" + pid));
+        }
+    }
+
+    private Path standInJdk() {
+        Path jdk = directory.resolve("clock-jdk");
+        if (Files.exists(jdk)) return jdk;
+        try {
+            Path java = Files.writeString(Files.createDirectories(jdk.resolve("bin")).resolve("java"), JAVA);
+            Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
+            Files.copy(Path.of(System.getProperty("java.home"), "release"), jdk.resolve("release"));
+            return jdk;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path pids() {
+        return directory.resolve("clock-pids");
     }
 
     private Path file(String name) {
