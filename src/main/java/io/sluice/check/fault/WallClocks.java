@@ -1,12 +1,12 @@
 package io.sluice.check.fault;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.io.Closeable;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -39,15 +39,23 @@ final class WallClocks implements Closeable {
                 "clock jumps need libfaketime ('apt install libfaketime'); leave them out with --without clock_jump"));
         set(name, 0);
         return Map.of(
-                "JAVA_HOME", standInJdk().toString(),
-"CLOCK_JDK", System.getProperty("java.home"),
-"CLOCK_LIBRARY", found.toString(),
-"CLOCK_PIDS", pids().toString(),
-                "FAKETIME_TIMESTAMP_FILE", file(name).toString(),
-                "FAKETIME_CACHE_DURATION", "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+                "JAVA_HOME",
+                standInJdk().toString(),
+                "CLOCK_JDK",
+                System.getProperty("java.home"),
+                "CLOCK_LIBRARY",
+                found.toString(),
+                "CLOCK_PIDS",
+                pids().toString(),
+                "FAKETIME_TIMESTAMP_FILE",
+                file(name).toString(),
+                "FAKETIME_CACHE_DURATION",
+                "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC",
+                "1",
                 // That workaround makes the JVM's timed waits return at once.
-                "FAKETIME_FORCE_MONOTONIC_FIX", "0");
+                "FAKETIME_FORCE_MONOTONIC_FIX",
+                "0");
     }
 
     void set(String name, long offsetSeconds) {
@@ -73,7 +81,8 @@ final class WallClocks implements Closeable {
         Path jdk = directory.resolve("clock-jdk");
         if (Files.exists(jdk)) return jdk;
         try {
-            Path java = Files.writeString(Files.createDirectories(jdk.resolve("bin")).resolve("java"), JAVA);
+            Path java = Files.writeString(
+                    Files.createDirectories(jdk.resolve("bin")).resolve("java"), JAVA);
             Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
             Files.copy(Path.of(System.getProperty("java.home"), "release"), jdk.resolve("release"));
             return jdk;

@@ -1,0 +1,26 @@
+# Bugs found by the checks
+
+## By `sluice check`
+
+| Found in | What | Fix |
+|---|---|---|
+| The checker | It failed any acknowledgment while a write from 13 s before was unpublished. Stalls of 8 s and 16 s with one publication between them broke that and kept P3, whose 10 s start again at each publication. So an acknowledged write can be unsearchable for about 20 s before the 429s begin | The rule now needs 13 s with no publication at all |
+| The checker | `no_crash` failed on seeds 4 and 9. libfaketime was loaded into the launch scripts too, which shared its semaphore, and a restarted node sometimes ended before Java began | Only the JVM gets the library |
+
+## Planted bugs
+
+Each is one edit in a throwaway build, run with `sluice check --seed 2 --duration 150s` and every kind of fault, and with
+`SimulationTest`. The unedited build passes both. Counts are cases that broke the rule.
+
+| Bug | The edit | `sluice check` | `SimulationTest`, seed 0 |
+|---|---|---|---|
+| No log seal | A takeover takes the first free slot as the end of the log, and writes nothing there | `fenced_before_takeover` 19 | P1: acknowledged after a checkpoint left it out |
+| No head condition | The writer replaces its head with no `If-Match` | `seals_are_final` 1, `fenced_before_takeover` 4, `never_backward` 348, `fresh_enough` 465, and no recovery | P4: a head is unsealed again |
+| Cleanup ignores reports | A checkpoint is let go on the grace period alone | `kept_for_live_copy` 27 | P5: an object is deleted under a copy |
+| No refusal | A copy's proof never counts as older than 1 s | `fresh_enough` 134, `honest_age` 424, `refresh_is_visible` 107 | P3: staler than it claims |
+| Acknowledging before the log | An append completes at once | `durable_before_ack` 7,195, `one_write_per_seq_no` 580, `successor_has_all` 220, `exact_state` 161 | P1: acknowledged before it is in the log |
+
+Two of the five showed only in the store's journal. With no log seal, no client lost a write, even in a further minute of nothing
+but isolated primaries: the old writer meets its sealed head within a refresh, so the window is short. Cleanup that ignores reports
+does no harm that a client sees, since a lagging copy has its files on disk and plans again. That is why the checker decodes heads,
+logs and manifests, and does not judge answers alone.
