@@ -130,6 +130,7 @@ public final class Lane implements AutoCloseable {
         private volatile @Nullable Job<?> next;
 
         private void work() {
+            LowPriority.forThisThread();
             while (true) {
                 Job<?> job = next;
                 if (job != null) runAndTakeNext(job);

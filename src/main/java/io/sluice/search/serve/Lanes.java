@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * The threads that search. Cheap and costly searches queue apart, so neither waits behind the other. Replication has threads of
- * its own, and these are few enough that it always gets its share of the processors.
+ * its own, and these run at a lower priority than those.
  */
 public record Lanes(Lane cheap, Lane costly) implements AutoCloseable {
     public static Lanes forProcessors(int processors) {
