@@ -1,11 +1,10 @@
 package io.sluice.search.serve;
 
-import org.slf4j.LoggerFactory;
-
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes a thread yield to the others when processors are short, so that an overload of searches cannot starve replication,

@@ -1,0 +1,92 @@
+package io.sluice.search.gather;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.common.ShardId;
+import io.sluice.index.LocalCopies;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
+import io.sluice.search.request.SearchBody;
+import io.sluice.shard.Freshness;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The node {@code here} has a replica of the only shard, and so has {@code other}. */
+class CopyChooserTest implements ClusterView, LocalCopies {
+    private static final long MILLI = 1_000_000;
+
+    private final ShardRef shard = new ShardRef(new IndexRef("items", "uuid", 1, null), 0, 0, -1, null);
+    private final Layout layout = new Layout(1, 1, "primary", new TreeMap<>(), new TreeMap<>());
+    private final Peers peers = new Peers(this, null, null, new SimpleMeterRegistry());
+
+    CopyChooserTest() {
+        layout.shards()
+                .put(shard.id(), new Layout.Assignment("primary", 0, false, List.of("here", "other"), List.of()));
+        for (String name : List.of("primary", "here", "other"))
+            layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false, 1));
+    }
+
+    private String chosen(String preference, long queueMillis) {
+        Task task = new Task(new SearchBody(new byte[0]), 0, Freshness.LIMIT_MILLIS, false, null, null);
+        Search search = new Search(task, List.of(shard), Preference.parse(preference), false, Duration.ofMinutes(1));
+        return new CopyChooser(this, this, peers, () -> queueMillis * MILLI)
+                .choose(Target.of(shard), search, Set.of())
+                .peer()
+                .name;
+    }
+
+    @Test
+    void aNodeThatIsBehindPassesSearchesToAQuickerReplicaIfThePreferenceAllows() {
+        assertThat(chosen("_local", 5)).isEqualTo("here");
+        assertThat(chosen("_local", 40)).isEqualTo("other");
+        assertThat(chosen("", 40)).isEqualTo("other");
+        assertThat(chosen("_only_local", 40)).isEqualTo("here");
+    }
+
+    @Test
+    void itKeepsThemWhenTheOtherReplicasAreBehindToo() {
+        peers.get("other")
+                .measured(
+                        30 * MILLI,
+                        false,
+                        System.nanoTime() + Duration.ofSeconds(5).toNanos());
+        assertThat(chosen("", 40)).isEqualTo("here");
+    }
+
+    @Override
+    public String localNode() {
+        return "here";
+    }
+
+    @Override
+    public Layout layout() {
+        return layout;
+    }
+
+    @Override
+    public void onChange(Consumer<Layout> listener) {}
+
+    @Override
+    public Freshness freshness(ShardId id) {
+        return () -> 0;
+    }
+
+    @Override
+    public ProvenView acquire(ShardId id) {
+        throw new AssertionError("choosing a copy opens no view");
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitSeqNo(ShardId id, long seqNo) {
+        throw new AssertionError("choosing a copy waits for nothing");
+    }
+}
