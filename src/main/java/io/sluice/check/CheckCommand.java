@@ -40,6 +40,8 @@ public final class CheckCommand implements Callable<Integer> {
     /** The promise is "about ten". */
     private static final int CLEANUP_GRACE_PERIODS = 20;
 
+    private static final int RESTING_GRACE_PERIODS = 3;
+
     @Mixin
     private LoadOptions load;
 
@@ -117,14 +119,18 @@ public final class CheckCommand implements Callable<Integer> {
         say("waiting for cleanup");
         long start = HistoryFile.now();
         Instant deadline = Instant.now().plus(grace.multipliedBy(CLEANUP_GRACE_PERIODS));
-        do {
-            Thread.sleep(grace);
-        } while (Instant.now().isBefore(deadline)
-                && (rig.unfinishedUploads() > 0
-                        || !Judge.garbage(StoreJournal.read(List.of(rig.journal())), limits)
-                                .isEmpty()));
+        while (Instant.now().isBefore(deadline) && !isCleanAndAtRest(rig, limits)) Thread.sleep(grace);
         history.add(new Event.Quiet(start, HistoryFile.now(), rig.unfinishedUploads()));
         rig.reviveCrashed();
+    }
+
+    /** A bucket can be clean for a moment and then not, since files are stored again after two grace periods. */
+    private static boolean isCleanAndAtRest(Rig rig, Limits limits) throws IOException {
+        long restingSince = HistoryFile.now() - RESTING_GRACE_PERIODS * limits.grace();
+        List<Event> events = StoreJournal.read(List.of(rig.journal()));
+        return events.stream().noneMatch(event -> event instanceof Event.Stored stored && stored.time() > restingSince)
+                && Judge.garbage(events, limits).isEmpty()
+                && rig.unfinishedUploads() == 0;
     }
 
     private Path emptyDirectory() throws IOException {
