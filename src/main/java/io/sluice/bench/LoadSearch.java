@@ -30,6 +30,9 @@ final class LoadSearch {
     @Option(names = "--step-growth", description = "What each step multiplies the load by, until one misses.")
     double growth = 1.5;
 
+    @Option(names = "--max-steps", description = "Stop after this many steps, however wide the gap still is.")
+    int maxSteps = 40;
+
     @Option(names = "--step-warm-up", defaultValue = "10s", description = "The warm-up of each step but the first.")
     Duration stepWarmUp = Duration.ofSeconds(10);
 
@@ -51,6 +54,7 @@ final class LoadSearch {
     @Option(names = "--min-answered", description = "The share of searches and of updates that must succeed.")
     double minAnswered = 0.9999;
 
+    private int steps;
     private double highestMet;
     private double lowestMissed = Double.POSITIVE_INFINITY;
 
@@ -80,7 +84,7 @@ final class LoadSearch {
         if (Double.isInfinite(lowestMissed)) next = factor * growth;
         else if (highestMet == 0) next = factor / growth;
         else next = Math.sqrt(highestMet * lowestMissed);
-        boolean done = lowestMissed <= highestMet * PRECISION || next < LOWEST || next > HIGHEST;
+        boolean done = ++steps >= maxSteps || lowestMissed <= highestMet * PRECISION || next < LOWEST || next > HIGHEST;
         return done ? OptionalDouble.empty() : OptionalDouble.of(next);
     }
 
