@@ -29,7 +29,6 @@ final class FileAudit {
 
     void watch() {
         for (WholeFile file : folder.wholeFiles()) {
-            if (file.remote != null) continue;
             if (SegmentFiles.isCheckedOnEveryRead(file.file.name())) continue;
             try {
                 if (!FileStamp.of(file.path).equals(file.stamp)) verify(file, Duration.ZERO);
@@ -41,7 +40,6 @@ final class FileAudit {
 
     void scrub() {
         for (WholeFile file : folder.wholeFiles()) {
-            if (file.remote != null) continue;
             try {
                 if (file.needsChecksum) verify(file, SCRUB_PAUSE);
             } catch (IOException e) {

@@ -127,11 +127,6 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
-    public void attach(IndexFile file, Ranges ranges) throws IOException {
-        folder.attach(file, ranges);
-    }
-
-    @Override
     public InputStream read(IndexFile file, long offset, long length) throws IOException {
         Objects.checkFromIndexSize(offset, length, file.length());
         WholeFile whole = folder.require(file.name());

@@ -1,7 +1,6 @@
 package io.sluice.index;
 
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.ShardStorage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -100,16 +99,8 @@ final class ShardFolder {
     }
 
     IndexInput openInput(String name, IOContext context) throws IOException {
-        RemoteFile remote = require(name).remote;
-        return remote != null ? remote.open() : mapped.openInput(name, context);
-    }
-
-    synchronized void attach(IndexFile file, ShardStorage.Ranges ranges) throws IOException {
-        try (FileChannel channel = openForWriting(file.name())) {
-            RemoteFile remote = new RemoteFile(file, ranges, channel);
-            markWhole(file).remote = remote;
-            kept.add(file.name());
-        }
+        require(name);
+        return mapped.openInput(name, context);
     }
 
     /** Opens a file that the caller has pinned, to write it or to go on writing it. */

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** A local file that has the bytes its {@link IndexFile} describes, and what the audit still owes it. */
 final class WholeFile {
@@ -20,7 +19,6 @@ final class WholeFile {
     /** As of the last time that the bytes were known to be right. */
     volatile FileStamp stamp;
 
-    volatile @Nullable RemoteFile remote;
     volatile boolean recorded;
     volatile boolean needsChecksum;
 

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * One shard's local files and the reader over them. A copy and a primary on one node share it. It is thread-safe, and
@@ -22,15 +21,6 @@ public interface ShardStorage {
      * @param stripes into how many equal ranges to divide it, which may then be filled side by side
      */
     Download download(IndexFile file, int stripes) throws IOException;
-
-    /** Counts a file as here, and reads its ranges only when they are needed. */
-    default void attach(IndexFile file, Ranges ranges) throws IOException {
-        throw new UnsupportedOperationException();
-    }
-
-    interface Ranges {
-        CompletableFuture<byte[]> read(long offset, int length);
-    }
 
     /** Reads part of a file that a {@link Primary.Capture} or a held merge keeps alive. */
     InputStream read(IndexFile file, long offset, long length) throws IOException;

@@ -1,7 +1,6 @@
 package io.sluice.replication.follow;
 
 import io.sluice.blob.Priority;
-import io.sluice.blob.Requests;
 import io.sluice.common.CheckpointId;
 import io.sluice.common.CorruptDataException;
 import io.sluice.common.ShardId;
@@ -106,16 +105,6 @@ final class CheckpointLoader {
             List<StoredFile> inSlice = missing.stream().filter(slice::holds).toList();
             if (!inSlice.isEmpty()) downloader.unpack(inSlice, slice);
             missing.removeAll(inSlice);
-        }
-        for (StoredFile stored : List.copyOf(missing)) {
-            if (!urgent || stored.file().length() <= Long.getLong("sluice.remoteBytes", node.packBytes())) continue;
-            Requests requests = node.bucket().requests(Priority.CATCH_UP, wanted);
-            node.fibers()
-                    .perform(() -> storage.attach(
-                            stored.file(),
-                            (offset, length) -> node.fibers()
-                                    .supply(() -> requests.read(stored.key(), stored.offset() + offset, length))));
-            missing.remove(stored);
         }
         if (!missing.isEmpty()) {
             merges.handOver(missing);

@@ -111,7 +111,6 @@ final class MergePrefetch {
     }
 
     private void fetch(Merge merge) {
-        merge.ready = true;
         List<IndexFile> segment = merge.files.stream().map(StoredFile::file).toList();
         Priority priority = node.bucket().mergePriority(IndexFile.totalLength(segment));
         while (!merge.stopped && !merge.ready && merge.goneAt == null) {
