@@ -41,9 +41,7 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
 
     @Override
     public CompletableFuture<Void> admitMerge(List<IndexFile> segment) {
-        MergesAhead merges = tenure.checkpoints().merges();
-        if (merges.isSmall(segment)) return CompletableFuture.completedFuture(null);
-        return fibers.run(() -> merges.admit(segment));
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override
