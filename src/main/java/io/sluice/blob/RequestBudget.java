@@ -55,7 +55,7 @@ public final class RequestBudget {
 
     /** Waits for the right to send one request. The caller then calls {@link #release}. */
     void acquire(Priority priority, Runnable checkWanted) {
-        if (priority != Priority.URGENT && Boolean.getBoolean("sluice.priorities")) awaitTurn(priority, checkWanted);
+        if (priority != Priority.URGENT) awaitTurn(priority, checkWanted);
         refill();
         tokens = Math.max(0, tokens - 1);
     }

@@ -41,7 +41,9 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
 
     @Override
     public CompletableFuture<Void> admitMerge(List<IndexFile> segment) {
-        return CompletableFuture.completedFuture(null);
+        MergesAhead merges = tenure.checkpoints().merges();
+        if (merges.isSmall(segment)) return CompletableFuture.completedFuture(null);
+        return fibers.run(() -> merges.admit(segment));
     }
 
     @Override
