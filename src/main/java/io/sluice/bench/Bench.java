@@ -48,7 +48,7 @@ final class Bench implements AutoCloseable {
     final ServerSampler sampler;
 
     private final Vertx vertx;
-    private final Supplier<Client> clients;
+    private final Supplier<Client> searchClients;
     private final Ledger ledger = new Ledger();
     private final Audit audit;
     private final List<Loop> searchLoops = new ArrayList<>();
@@ -67,8 +67,8 @@ final class Bench implements AutoCloseable {
         this.options = options;
         List<Endpoint> nodes = target.servers.nodes();
         Access access = target.servers.access();
-        this.clients = () -> new Client(vertx, nodes, access);
-        this.admin = clients.get();
+        this.searchClients = () -> Client.forQuickRequests(vertx, nodes, access);
+        this.admin = new Client(vertx, nodes, access);
         this.index = options.reuse
                 ? BenchIndex.find(admin, options.index)
                         .orElseThrow(() -> new IllegalArgumentException(
@@ -83,8 +83,8 @@ final class Bench implements AutoCloseable {
         this.check = new AnswerCheck(
                 market, write -> (options.reuse || write.run() == run) && updates.mayHaveBeenWritten(write));
         this.audit = new Audit(admin, topology, market, ledger, !options.reuse);
-        this.updateLoop = Loop.open(vertx, clients.get());
-        this.markerLoop = Loop.open(vertx, clients.get());
+        this.updateLoop = Loop.open(vertx, new Client(vertx, nodes, access));
+        this.markerLoop = Loop.open(vertx, new Client(vertx, nodes, access));
         this.updateLane = new UpdateLane(updateLoop.client(), index, market, ledger);
         // The servers' totals are the same for every part, so the first alone counts them.
         boolean first = options.part().index() == 0;
@@ -130,7 +130,7 @@ final class Bench implements AutoCloseable {
     }
 
     List<Loop> searchLoops(int count) {
-        while (searchLoops.size() < count) searchLoops.add(Loop.open(vertx, clients.get()));
+        while (searchLoops.size() < count) searchLoops.add(Loop.open(vertx, searchClients.get()));
         return List.copyOf(searchLoops.subList(0, count));
     }
 

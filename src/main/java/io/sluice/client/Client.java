@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Client {
     private static final int CONNECTIONS_PER_ENDPOINT = 256;
+    private static final int QUICK_TLS_CONNECTIONS_PER_ENDPOINT = 16;
     private static final int WAITING_PER_ENDPOINT = 8_192;
     private static final int ATTEMPTS = 3;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -37,12 +38,25 @@ public final class Client {
 
     public Client(Vertx vertx, List<Endpoint> endpoints, Access access) {
         // The pool scans its connections for each request, so those left by a stall should not linger.
+        this(vertx, endpoints, access, CONNECTIONS_PER_ENDPOINT, Duration.ofSeconds(10));
+    }
+
+    /**
+     * For many quick requests. Over TLS it keeps a few connections for long: with no such limit a short stall opens hundreds,
+     * and their handshakes stall both ends for seconds.
+     */
+    public static Client forQuickRequests(Vertx vertx, List<Endpoint> endpoints, Access access) {
+        return endpoints.stream().anyMatch(endpoint -> endpoint.tls)
+                ? new Client(vertx, endpoints, access, QUICK_TLS_CONNECTIONS_PER_ENDPOINT, Duration.ofMinutes(5))
+                : new Client(vertx, endpoints, access);
+    }
+
+    private Client(Vertx vertx, List<Endpoint> endpoints, Access access, int connections, Duration keepAlive) {
         HttpClientOptions options =
-                new HttpClientOptions().setConnectTimeout(2_000).setKeepAliveTimeout(10);
+                new HttpClientOptions().setConnectTimeout(2_000).setKeepAliveTimeout((int) keepAlive.toSeconds());
         Path authority = access.certificateAuthority();
         if (authority != null) options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
-        PoolOptions pool =
-                new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_ENDPOINT).setMaxWaitQueueSize(WAITING_PER_ENDPOINT);
+        PoolOptions pool = new PoolOptions().setHttp1MaxSize(connections).setMaxWaitQueueSize(WAITING_PER_ENDPOINT);
         this.http = vertx.httpClientBuilder()
                 .with(options)
                 .with(pool)
