@@ -13,12 +13,17 @@ import java.util.function.LongSupplier;
 final class LoopBacklog {
     private static final Duration ROUND = Duration.ofMillis(10);
 
+    /** A round with fewer requests is long only because the thread is cold or was kept waiting. */
+    private static final int CROWD = 32;
+
     private final Executor afterThisRound;
     private final LongSupplier nanos;
     private final Admission admission;
     private boolean inRound;
     private boolean lastWasShort = true;
+    private boolean lastWasCrowded;
     private long roundStarted;
+    private int requests;
 
     LoopBacklog(Executor afterThisRound, LongSupplier nanos) {
         this.afterThisRound = afterThisRound;
@@ -28,7 +33,11 @@ final class LoopBacklog {
 
     boolean admits() {
         long now = nanos.getAsLong();
-        if (inRound) return now - roundStarted <= ROUND.toNanos() || admission.admits(now - roundStarted, now);
+        requests++;
+        if (inRound) {
+            long elapsed = now - roundStarted;
+            return elapsed <= ROUND.toNanos() || !lastWasCrowded || admission.admits(elapsed, now);
+        }
         inRound = true;
         roundStarted = now;
         afterThisRound.execute(this::endRound);
@@ -37,6 +46,8 @@ final class LoopBacklog {
 
     private void endRound() {
         inRound = false;
-        lastWasShort = nanos.getAsLong() - roundStarted <= ROUND.toNanos();
+        lastWasCrowded = requests >= CROWD;
+        lastWasShort = !lastWasCrowded || nanos.getAsLong() - roundStarted <= ROUND.toNanos();
+        requests = 0;
     }
 }

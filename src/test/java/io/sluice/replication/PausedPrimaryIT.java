@@ -72,7 +72,7 @@ final class PausedPrimaryIT {
         cluster.storeFaults("""
                 {"clients": ["%s"], "methods": ["%s"], "keyPattern": "%s", "hold": true}""".formatted(sleeper, methodAndKey[0], methodAndKey[1]));
         CompletableFuture<Long> lastWrite =
-                CompletableFuture.supplyAsync(() -> shop.write(sleeper, "false"), Thread::startVirtualThread);
+                CompletableFuture.supplyAsync(() -> shop.writeThroughPause(sleeper), Thread::startVirtualThread);
         eventually(() -> assertThat(cluster.storeStats().path("held")).isNotEmpty());
         cluster.pause(sleeper);
         String heldKey = cluster.storeStats().path("held").get(0).path("key").asText();

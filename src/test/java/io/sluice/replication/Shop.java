@@ -2,7 +2,6 @@ package io.sluice.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
@@ -12,6 +11,7 @@ import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.launch.TestCluster;
+import io.sluice.write.WriteRouter;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,10 +51,26 @@ final class Shop {
     /** Writes one item through that node, and returns the term that took it. */
     long write(String via, String refresh) {
         String id = "item-" + written.getAndIncrement();
-        JsonNode answer = cluster.callOn(via, "PUT", "/shop/_doc/" + id + "?refresh=" + refresh, "{}")
-                .ok();
+        return acknowledge(id, put(via, id, refresh));
+    }
+
+    /** As {@link #write}, but sends the item again after a 503 that comes once the node has held it as long as it may. */
+    long writeThroughPause(String via) {
+        String id = "item-" + written.getAndIncrement();
+        long start = System.nanoTime();
+        TestCluster.Response answer = put(via, id, "false");
+        boolean ranOut = answer.status() == 503 && System.nanoTime() - start >= WriteRouter.MAX_WAIT.toNanos();
+        return acknowledge(id, ranOut ? put(via, id, "false") : answer);
+    }
+
+    private TestCluster.Response put(String via, String id, String refresh) {
+        return cluster.callOn(via, "PUT", "/shop/_doc/" + id + "?refresh=" + refresh, "{}");
+    }
+
+    private long acknowledge(String id, TestCluster.Response answer) {
+        long term = answer.ok().path("_primary_term").asLong();
         acknowledged.add(id);
-        return answer.path("_primary_term").asLong();
+        return term;
     }
 
     /** Writes about that many megabytes that do not compress, in one bulk. */

@@ -33,6 +33,11 @@ class LoopBacklogTest {
     }
 
     @Test
+    void aSlowThreadWithFewRequestsRefusesNone() {
+        for (int i = 0; i < 500; i++) assertThat(round(20)).isEqualTo(20);
+    }
+
+    @Test
     void aStandingBacklogIsCutToShortRoundsUntilItEnds() {
         for (int i = 0; i < 6; i++) round(200);
         for (int i = 0; i < 500; i++) assertThat(round(200)).isBetween(10, 12);

@@ -25,9 +25,6 @@ public final class Lane implements AutoCloseable {
     private static final int CAPACITY = 4_096;
     private static final long LONG_JOB_NANOS = 25_000_000;
 
-    /** Refusing work behind a queue this short for each thread would spare nobody much, however slowly it moves. */
-    private static final int ALWAYS_QUEUED_PER_THREAD = 4;
-
     /** Lucene walks nested queries and automata by recursion. */
     private static final long STACK_BYTES = 4 << 20;
 
@@ -50,10 +47,12 @@ public final class Lane implements AutoCloseable {
     /**
      * @param maxStandIns how many long jobs at once may each have another thread take their place, so that a search that turns
      *     out to be costly does not hold up the queue
+     * @param alwaysQueued how many jobs may wait however slowly the queue moves. A queue that short is slow because the node is
+     *     cold or its processors are taken, and refusing would spare nobody much
      */
-    Lane(String name, int threads, int maxStandIns, Duration targetDelay) {
+    Lane(String name, int threads, int maxStandIns, int alwaysQueued, Duration targetDelay) {
         this.name = name;
-        this.alwaysQueued = ALWAYS_QUEUED_PER_THREAD * threads;
+        this.alwaysQueued = alwaysQueued;
         this.freeTurns = threads;
         this.unstartedThreads = threads + maxStandIns;
         this.admission = new Admission(targetDelay, System.nanoTime());

@@ -9,9 +9,10 @@ import java.time.Duration;
 public record Lanes(Lane cheap, Lane costly) implements AutoCloseable {
     public static Lanes forProcessors(int processors) {
         int threads = Math.max(1, processors - processors / 8);
+        int costlyThreads = Math.max(1, processors * 3 / 4);
         return new Lanes(
-                new Lane("cheap", threads, Math.max(1, threads / 2), Duration.ofMillis(25)),
-                new Lane("costly", Math.max(1, processors * 3 / 4), 0, Duration.ofMillis(100)));
+                new Lane("cheap", threads, Math.max(1, threads / 2), 64 * threads, Duration.ofMillis(25)),
+                new Lane("costly", costlyThreads, 0, 4 * costlyThreads, Duration.ofMillis(100)));
     }
 
     @Override

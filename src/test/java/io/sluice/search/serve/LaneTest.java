@@ -32,7 +32,7 @@ class LaneTest {
 
     @Test
     void aLongJobHoldsUpNoOtherAndStopsWhenCancelled() throws InterruptedException {
-        try (Lane lane = new Lane("test", 1, 1, Duration.ofMillis(25))) {
+        try (Lane lane = new Lane("test", 1, 1, 0, Duration.ofMillis(25))) {
             CompletableFuture<Object> endless = runForEver(lane);
             assertThat(lane.submit(_ -> "done", () -> {})).succeedsWithin(PATIENCE);
             endless.cancel(false);
@@ -41,8 +41,22 @@ class LaneTest {
     }
 
     @Test
+    void aShortQueueIsNotRefusedHoweverLongItStands() throws InterruptedException {
+        try (Lane lane = new Lane("test", 1, 0, 3, Duration.ofMillis(1))) {
+            CompletableFuture<Object> endless = runForEver(lane);
+            CompletableFuture<String> first = lane.submit(_ -> "done", () -> {});
+            Thread.sleep(1_100);
+            CompletableFuture<String> second = lane.submit(_ -> "done", () -> {});
+            CompletableFuture<String> third = lane.submit(_ -> "done", () -> {});
+            assertThat(lane.admits()).isFalse();
+            endless.cancel(false);
+            assertThat(CompletableFuture.allOf(first, second, third)).succeedsWithin(PATIENCE);
+        }
+    }
+
+    @Test
     void aFullQueueRefusesAtOnceAndCleansUp() {
-        try (Lane lane = new Lane("test", 1, 0, Duration.ofHours(1))) {
+        try (Lane lane = new Lane("test", 1, 0, 0, Duration.ofHours(1))) {
             CompletableFuture<Object> endless = runForEver(lane);
             AtomicInteger cleanups = new AtomicInteger();
             List<CompletableFuture<String>> jobs = Stream.generate(
