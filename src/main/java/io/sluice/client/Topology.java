@@ -102,12 +102,23 @@ public final class Topology {
                 .limit(shardCount)
                 .toList();
         for (JsonNode row : rows) {
-            if (!List.of("STARTED", "RELOCATING").contains(row.path("state").asText())) continue;
+            if (!serves(row)) continue;
             Copies copies = read.get(row.path("shard").asInt());
             // A moving copy is listed as "source -> target".
             String node = row.path("node").asText().replaceFirst(" -> .*", "");
             (row.path("prirep").asText().equals("p") ? copies.primaries() : copies.replicas()).add(node);
         }
         shards = read;
+    }
+
+    /** OpenSearch calls the source of a move relocating, and Sluice the target, which serves nothing until it has loaded. */
+    private static boolean serves(JsonNode row) {
+        return switch (row.path("state").asText()) {
+            case "STARTED" -> true;
+            case "RELOCATING" ->
+                row.path("prirep").asText().equals("p")
+                        || row.path("node").asText().contains(" -> ");
+            default -> false;
+        };
     }
 }
