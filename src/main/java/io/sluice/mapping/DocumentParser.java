@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
@@ -13,7 +15,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,9 @@ public final class DocumentParser {
     static final int MAX_VALUES = 100_000;
 
     private static final int PREVIEW_LENGTH = 100;
+
+    private static final ObjectReader PART =
+            Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
     private final Schema schema;
     private final String id;
@@ -43,9 +50,14 @@ public final class DocumentParser {
         DocumentParser pass = read(schema, id, source, false);
         if (pass.additions.isEmpty()) return new ParsedDocument.Fields(pass.fields);
         ObjectNode addition = Json.object();
-        addition.putObject("properties").setAll(pass.additions);
-        // A document that its own additions would not accept must leave the mapping alone.
-        read(schema.mergeDynamic(addition), id, source, false);
+        // A document that its own additions would not accept must leave the mapping alone. What a template maps may
+        // lead to more fields.
+        for (int round = 0; !pass.additions.isEmpty(); round++) {
+            if (round > schema.rules().maxDepth())
+                throw MappingCompiler.invalid("the dynamic templates keep adding fields to this document");
+            addition.withObjectProperty("properties").setAll(pass.additions);
+            pass = read(schema.mergeDynamic(addition), id, source, false);
+        }
         return new ParsedDocument.NeedsMapping(addition);
     }
 
@@ -114,7 +126,13 @@ public final class DocumentParser {
 
     private void value(@Nullable Mapped mapped, MappedObject parent, String name) throws IOException {
         JsonToken token = json.currentToken();
-        if (token == JsonToken.START_ARRAY) {
+        if (token.isStructStart() && mapped instanceof MappedGeoPoint places) {
+            for (JsonNode place : GeoPoint.values(PART.<JsonNode>readTree(json)).toList())
+                index(places, place.asToken(), place.isContainerNode() ? place.toString() : place.asText());
+        } else if (token == JsonToken.START_ARRAY && mapped == null && isTemplatedPlace(parent, name)) {
+            newObject(parent, name);
+            json.skipChildren();
+        } else if (token == JsonToken.START_ARRAY) {
             while (json.nextToken() != JsonToken.END_ARRAY) {
                 try {
                     value(mapped, parent, name);
@@ -125,11 +143,13 @@ public final class DocumentParser {
         } else if (mapped instanceof MappedField field) {
             field(field, token);
         } else if (token == JsonToken.START_OBJECT) {
-            object(mapped instanceof MappedObject known ? known : newObject(parent, name));
+            MappedObject object = mapped instanceof MappedObject known ? known : newObject(parent, name);
+            if (object != null) object(object);
+            else json.skipChildren();
         } else if (token == JsonToken.VALUE_NULL) {
             return;
         } else if (mapped == null) {
-            add(parent.prefix() + name, DynamicFields.definition(token, json.getText(), schema.mappings()));
+            addNew(parent, name, DynamicFields.definition(token, json.getText(), schema.mappings()));
         } else if (mapped instanceof MappedObject object && object.enabled()) {
             throw MappingCompiler.invalid("object mapping for [" + parent.prefix() + name + "] tried to parse field ["
                     + name + "] as object, but found a concrete value");
@@ -183,26 +203,46 @@ public final class DocumentParser {
                     "Field [" + name + "] is a metadata field and cannot be added inside a document."
                             + " Use the index API request parameters.");
         }
-        if (parent.dynamic() == Dynamic.STRICT) {
-            String within = prefix.isEmpty() ? "_doc" : prefix.substring(0, prefix.length() - 1);
-            throw new SluiceException(
-                    400,
-                    "strict_dynamic_mapping_exception",
-                    "mapping set to strict, dynamic introduction of [" + name + "] within [" + within
-                            + "] is not allowed");
-        }
+        if (parent.dynamic() == Dynamic.STRICT) throw notAllowed(parent, name);
         if (parent.dynamic() == Dynamic.FALSE) json.skipChildren();
-        return parent.dynamic() == Dynamic.TRUE;
+        return parent.dynamic() != Dynamic.FALSE;
     }
 
-    private MappedObject newObject(MappedObject parent, String name) {
+    private static SluiceException notAllowed(MappedObject parent, String name) {
+        String prefix = parent.prefix();
+        String within = prefix.isEmpty() ? "_doc" : prefix.substring(0, prefix.length() - 1);
+        return new SluiceException(
+                400,
+                "strict_dynamic_mapping_exception",
+                "mapping set to " + parent.dynamic().name().toLowerCase(Locale.ROOT) + ", dynamic introduction of ["
+                        + name + "] within [" + within + "] is not allowed");
+    }
+
+    /** Whether a new array is a point's coordinates, and not a list of numbers. */
+    private boolean isTemplatedPlace(MappedObject parent, String name) {
+        ObjectNode templated = schema.templated(parent.prefix(), name, DynamicFields.typed("object"));
+        return templated != null && templated.path("type").asText().equals("geo_point");
+    }
+
+    /** Maps a new child, if its parent allows that. Returns whether it got the usual mapping. */
+    private boolean addNew(MappedObject parent, String name, ObjectNode usual) {
+        ObjectNode templated = schema.templated(parent.prefix(), name, usual);
+        if (templated == null && parent.dynamic() == Dynamic.STRICT_ALLOW_TEMPLATES) throw notAllowed(parent, name);
+        if (templated == null && parent.dynamic() == Dynamic.FALSE_ALLOW_TEMPLATES) return false;
+        add(parent.prefix() + name, Objects.requireNonNullElse(templated, usual));
+        return templated == null;
+    }
+
+    /** Null if its content is not to be read in this pass: it is ignored, or a template's mapping must be compiled first. */
+    private @Nullable MappedObject newObject(MappedObject parent, String name) {
         String prefix = parent.prefix() + name + ".";
         int maxDepth = schema.rules().maxDepth();
         if (prefix.chars().filter(character -> character == '.').count() >= maxDepth)
             throw MappingMerger.tooDeep(maxDepth, prefix);
         ObjectNode definition = DynamicFields.typed("object");
-        add(parent.prefix() + name, definition);
-        return new MappedObject(prefix, Dynamic.TRUE, true, Map.of(), definition);
+        return addNew(parent, name, definition)
+                ? new MappedObject(prefix, Dynamic.TRUE, true, Map.of(), definition)
+                : null;
     }
 
     private void add(String name, ObjectNode definition) {

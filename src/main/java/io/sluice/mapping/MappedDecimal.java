@@ -8,13 +8,15 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
-/** A double, or a float, which is kept as the double that equals it. */
+/** A double, or a float or half float, which is kept as the double that equals it. */
 final class MappedDecimal extends MappedQuantity {
     private final boolean single;
+    private final boolean half;
 
     MappedDecimal(FieldSpec spec) {
         super(spec);
-        single = spec.type().equals("float");
+        single = !spec.type().equals("double");
+        half = spec.type().equals("half_float");
     }
 
     @Override
@@ -57,6 +59,7 @@ final class MappedDecimal extends MappedQuantity {
     @Override
     long encode(String text) {
         double value = single ? Float.parseFloat(text) : Double.parseDouble(text);
+        if (half) value = Float.float16ToFloat(Float.floatToFloat16((float) value));
         if (!Double.isFinite(value)) throw new IllegalArgumentException("[" + type() + "] supports only finite values");
         return NumericUtils.doubleToSortableLong(value);
     }

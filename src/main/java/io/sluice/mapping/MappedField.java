@@ -51,7 +51,7 @@ public abstract non-sealed class MappedField implements Mapped {
         type = spec.type();
         subfields = spec.subfields();
         definition = options.changed();
-        indexed = options.flag("index", true);
+        indexed = !type.equals("binary") && options.flag("index", true);
         copyTo = options.texts("copy_to");
         if (!copyTo.isEmpty()) copyTo.forEach(definition.putArray("copy_to")::add);
         nullValue = type.equals("text") || options.text("null_value") == null ? null : options.get("null_value");
@@ -92,7 +92,7 @@ public abstract non-sealed class MappedField implements Mapped {
                 type.equals("text")
                         ? "Text fields are not optimised for sorting and aggregations. Use a keyword field instead of ["
                                 + name + "]"
-                        : "Can't sort or aggregate on [" + name + "] because it has no doc values");
+                        : "Can't sort or aggregate on " + this + " because it has no doc values that could be used");
     }
 
     public double decode(long docValue) {

@@ -15,6 +15,9 @@ record MappedObject(
     enum Dynamic {
         TRUE,
         FALSE,
-        STRICT
+        STRICT,
+        /** As {@link #FALSE}, but for the fields that a dynamic template matches. */
+        FALSE_ALLOW_TEMPLATES,
+        STRICT_ALLOW_TEMPLATES
     }
 }

@@ -36,6 +36,14 @@ final class MappedText extends MappedTerms {
         OFFSETS
     }
 
+    private enum TermVector {
+        NO,
+        YES,
+        WITH_POSITIONS,
+        WITH_OFFSETS,
+        WITH_POSITIONS_OFFSETS
+    }
+
     private final Analyzer analyzer;
     private final Analyzer indexingAnalyzer;
     private final Analyzer searchAnalyzer;
@@ -63,7 +71,8 @@ final class MappedText extends MappedTerms {
                     case POSITIONS, OFFSETS -> IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
                 });
         luceneType.freeze();
-        options.onlyDefault("term_vector", "no");
+        // Highlighting analyzes the source again, so neither these nor offsets need to be indexed.
+        options.choice("term_vector", TermVector.NO);
         options.onlyDefault("fielddata", "false");
         options.onlyDefault("index_phrases", "false");
     }

@@ -36,7 +36,11 @@ final class MappingCompiler {
             "_data_stream_timestamp",
             MappedField.FIELD_NAMES);
 
+    private static final int MAX_TEMPLATES = 200;
+    private static final int MAX_TEMPLATE_DEPTH = 20;
+
     private final IndexRules rules;
+    private final List<DynamicTemplate> templates = new ArrayList<>();
     private final Map<String, MappedField> fields = new LinkedHashMap<>();
     private int count;
 
@@ -57,6 +61,10 @@ final class MappingCompiler {
         return fields;
     }
 
+    List<DynamicTemplate> templates() {
+        return templates;
+    }
+
     MappedObject root(ObjectNode mapping) {
         var options = new JsonOptions(mapping, "the root of the mapping", MappingCompiler::invalid);
         JsonNode meta = options.get("_meta");
@@ -73,7 +81,14 @@ final class MappingCompiler {
         for (String detection : List.of("date_detection", "numeric_detection")) {
             if (options.get(detection) != null) options.changed().put(detection, options.flag(detection, false));
         }
-        if (!options.list("dynamic_templates").isEmpty()) throw options.error("does not support [dynamic_templates]");
+        List<JsonNode> entries = options.list("dynamic_templates");
+        if (entries.size() > MAX_TEMPLATES)
+            throw options.error("has more than " + MAX_TEMPLATES + " [dynamic_templates]");
+        for (JsonNode entry : entries) {
+            if (depth(entry) > MAX_TEMPLATE_DEPTH) throw options.error("has a dynamic template that nests too deeply");
+            templates.add(DynamicTemplate.parse(entry, rules));
+            options.changed().withArrayProperty("dynamic_templates").add(entry);
+        }
         MappedObject root = object("", options, Dynamic.TRUE);
         for (String name : root.children().keySet()) {
             if (RESERVED.contains(name)) throw invalid("Field [" + name + "] is a metadata field and cannot be mapped");
@@ -146,7 +161,9 @@ final class MappingCompiler {
             case "integer" -> new MappedWholeNumber(spec, Integer.MAX_VALUE);
             case "short" -> new MappedWholeNumber(spec, Short.MAX_VALUE);
             case "byte" -> new MappedWholeNumber(spec, Byte.MAX_VALUE);
-            case "double", "float" -> new MappedDecimal(spec);
+            case "binary" -> new MappedBinary(spec);
+            case "geo_point" -> new MappedGeoPoint(spec);
+            case "double", "float", "half_float" -> new MappedDecimal(spec);
             case "scaled_float" -> new MappedScaledFloat(spec);
             case "boolean" -> new MappedBoolean(spec);
             case "ip" -> new MappedAddress(spec);

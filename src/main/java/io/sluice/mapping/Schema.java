@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Schema {
     private final IndexRules rules;
     private final MappedObject root;
+    private final List<DynamicTemplate> templates;
     private final Map<String, MappedField> fields;
     private final Map<String, MappedField> metadataFields;
 
@@ -25,6 +26,7 @@ public final class Schema {
         this.rules = rules;
         root = compiler.root(expanded);
         fields = compiler.fields();
+        templates = compiler.templates();
         metadataFields = Map.of(
                 "_id",
                 metadataField("_id", "keyword", Json.object()),
@@ -75,6 +77,12 @@ public final class Schema {
                 .toList();
     }
 
+    /** Where a source has the field's values. A multi-field such as {@code title.keyword} has its parent's. */
+    public String sourcePath(MappedField field) {
+        String parent = field.name().substring(0, Math.max(0, field.name().lastIndexOf('.')));
+        return fields.containsKey(parent) ? parent : field.name();
+    }
+
     /** Whether the name is one of a document's metadata fields, which a mapping cannot define. */
     public static boolean isReserved(String name) {
         return MappingCompiler.RESERVED.contains(name);
@@ -104,6 +112,15 @@ public final class Schema {
                         : Analyzers.KEYWORD;
             }
         };
+    }
+
+    /** The mapping that the first matching template gives a new field, or null if none matches. */
+    @Nullable
+    ObjectNode templated(String prefix, String name, ObjectNode usual) {
+        for (DynamicTemplate template : templates) {
+            if (template.matches(prefix, name, usual)) return template.apply(name, usual);
+        }
+        return null;
     }
 
     MappedObject root() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.MappedField;
+import io.sluice.mapping.MappedGeoPoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,8 @@ record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
             for (MappedField field : wildcard
                     ? scope.schema().fieldsMatching(pattern)
                     : Stream.ofNullable(scope.field(pattern)).toList()) {
-                if (!wildcard || field.searchable()) boosts.merge(field, boost, (one, other) -> one * other);
+                if (!wildcard || (field.searchable() && !(field instanceof MappedGeoPoint)))
+                    boosts.merge(field, boost, (one, other) -> one * other);
             }
         });
         return new FieldWeights(boosts, patterns.containsKey("*"));

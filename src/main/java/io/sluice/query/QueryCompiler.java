@@ -71,6 +71,8 @@ public final class QueryCompiler {
             case "exists" ->
                 boosted(type, body, options -> new TermQueries(scope).exists(options.requireText("field")));
             case "terms" -> boosted(type, body, options -> new TermQueries(scope).terms(body, options));
+            case "geo_distance" -> boosted(type, body, options -> new GeoQueries(scope).distance(body, options));
+            case "geo_bounding_box" -> boosted(type, body, options -> new GeoQueries(scope).boundingBox(body, options));
             case "term" -> onField(type, body, "value", new TermQueries(scope)::term);
             case "range" -> onField(type, body, null, new TermQueries(scope)::range);
             case "prefix" -> onField(type, body, "value", new TermQueries(scope)::prefix);

@@ -94,6 +94,7 @@ record TermQueries(QueryScope scope) {
 
     /** The name may be a pattern, or an object, which exists if one of its fields does. */
     Query exists(String name) {
+        if (name.equals("_index") || name.equals("_version")) return exists("_seq_no");
         if (name.equals("_routing")) return on(name, field -> Patterns.prefix(field, ""));
         List<MappedField> fields = scope.schema().fieldsMatching(name);
         if (fields.isEmpty() && scope.field(name) == null)

@@ -12,12 +12,12 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** One node's view of a catalog, which a test can hold back or make old. */
-final class LaggingCatalog implements CatalogService {
+public final class LaggingCatalog implements CatalogService {
     private final CatalogService latest;
     private volatile Catalog heldBack;
-    volatile long ageMillis;
+    public volatile long ageMillis;
 
-    LaggingCatalog(CatalogService latest) {
+    public LaggingCatalog(CatalogService latest) {
         this.latest = latest;
     }
 

@@ -7,7 +7,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
+import io.sluice.common.SourcePaths;
+import io.sluice.mapping.GeoPoint;
 import io.sluice.mapping.MappedField;
+import io.sluice.mapping.MappedGeoPoint;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.ValueFormat;
 import io.sluice.search.request.HitContents;
@@ -18,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
@@ -110,13 +114,10 @@ final class HitFields {
     }
 
     private List<JsonNode> sourceValues(Wanted wanted, JsonNode source) {
-        String name = wanted.field().name();
-        String parent = name.substring(0, Math.max(0, name.lastIndexOf('.')));
-        List<JsonNode> found = new ArrayList<>();
-        // A multi-field such as title.keyword has its parent's values.
-        collect(source, schema.field(parent) != null ? parent : name, found);
+        String path = schema.sourcePath(wanted.field());
+        if (wanted.field() instanceof MappedGeoPoint) return places(SourcePaths.follow(source, path));
         List<JsonNode> values = new ArrayList<>();
-        for (JsonNode value : found) {
+        for (JsonNode value : SourcePaths.values(source, path)) {
             try {
                 values.add(
                         wanted.format() == null
@@ -130,17 +131,15 @@ final class HitFields {
         return values;
     }
 
-    /** Follows a dotted path, any part of which may be a key with dots in it. */
-    private static void collect(JsonNode node, String path, List<JsonNode> found) {
-        if (node.isArray()) {
-            node.forEach(element -> collect(element, path, found));
-        } else if (path.isEmpty()) {
-            if (node.isValueNode() && !node.isNull()) found.add(node);
-        } else {
-            node.forEachEntry((key, value) -> {
-                if (path.equals(key)) collect(value, "", found);
-                else if (path.startsWith(key + ".")) collect(value, path.substring(key.length() + 1), found);
-            });
+    private static List<JsonNode> places(Stream<JsonNode> found) {
+        List<JsonNode> places = new ArrayList<>();
+        for (JsonNode value : found.flatMap(GeoPoint::values).toList()) {
+            try {
+                places.add(GeoPoint.parse(value).toGeoJson());
+            } catch (IllegalArgumentException malformed) {
+                // It was not indexed either.
+            }
         }
+        return places;
     }
 }

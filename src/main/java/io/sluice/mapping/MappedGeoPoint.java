@@ -1,0 +1,66 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.core.JsonToken;
+import io.sluice.common.Json;
+import io.sluice.common.JsonOptions;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.Query;
+
+/** Places, which only the geo queries can find. */
+public final class MappedGeoPoint extends MappedField {
+    private final boolean ignoresMalformed;
+
+    MappedGeoPoint(FieldSpec spec) {
+        super(spec);
+        JsonOptions options = spec.options();
+        options.onlyDefault("index", "true");
+        options.onlyDefault("store", "false");
+        options.onlyDefault("ignore_z_value", "true");
+        options.flag("doc_values", true);
+        ignoresMalformed = options.flag("ignore_malformed", spec.rules().ignoreMalformed());
+        if (!subfields().isEmpty() || !copyTo().isEmpty())
+            throw options.error("does not support [fields] or [copy_to]");
+    }
+
+    @Override
+    public DocValues docValues() {
+        return DocValues.NONE;
+    }
+
+    @Override
+    boolean ignoresMalformed() {
+        return ignoresMalformed;
+    }
+
+    /** An object or an array comes as its JSON text. */
+    @Override
+    void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        GeoPoint point = token.isStructStart()
+                ? GeoPoint.parse(Json.parse(text.getBytes(StandardCharsets.UTF_8)))
+                : GeoPoint.parse(text);
+        out.add(new LatLonPoint(name(), point.latitude(), point.longitude()));
+    }
+
+    @Override
+    public Query termQuery(String value, LongSupplier nowMillis) {
+        throw needsGeoQuery();
+    }
+
+    @Override
+    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
+        throw needsGeoQuery();
+    }
+
+    @Override
+    public Query rangeQuery(Bounds bounds, LongSupplier nowMillis) {
+        throw needsGeoQuery();
+    }
+
+    private IllegalArgumentException needsGeoQuery() {
+        return new IllegalArgumentException(this + " can be searched only with a geo query");
+    }
+}
