@@ -4,7 +4,7 @@
 
 | Found in | What | Fix |
 |---|---|---|
-| The checker | It failed any acknowledgment while a write from 13 s before was unpublished. Stalls of 8 s and 16 s with one publication between them broke that and kept P3, whose 10 s start again at each publication. So an acknowledged write can be unsearchable for about 20 s before the 429s begin | The rule now needs 13 s with no publication at all |
+| The checker | It failed any acknowledgment while a write from 13 s before was unpublished. Stalls of 8 s and 16 s with one publication between them broke that and kept P3, whose 10 s start again at each publication. So an acknowledged write can be unsearchable for about 20 s before the 429s begin | The rule now needs 13 s with no publication at all. Alone, that would pass a primary that kept publishing an old state, so `published_in_turn` lets a write miss only one publication |
 | The checker | `no_crash` failed on seeds 4 and 9. libfaketime was loaded into the launch scripts too, which shared its semaphore, and a restarted node sometimes ended before Java began | Only the JVM gets the library |
 | The checker | `bucket_is_clean` failed on seed 8. The bucket was clean for a moment after 3 s, so the checker stopped the cluster, just as quiet files were being stored again | It also waits for three grace periods with no change in the store |
 

@@ -20,6 +20,7 @@ public enum Rule {
     FRESH_ENOUGH(Promise.P3),
     HONEST_AGE(Promise.P3),
     STALLED_PRIMARY_REFUSES(Promise.P3),
+    PUBLISHED_IN_TURN(Promise.P3),
     SEALS_ARE_FINAL(Promise.P4),
     ONLY_OWNER_PUBLISHES(Promise.P4),
     FENCED_BEFORE_TAKEOVER(Promise.P4, false),

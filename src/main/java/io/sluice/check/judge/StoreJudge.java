@@ -51,6 +51,15 @@ record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits lim
                 write,
                 old,
                 "nothing published until " + next);
+
+        // Otherwise publishing old states over and over would satisfy the rule above. The first may be on its way
+        // already.
+        long second = timeline.firstPublicationAfter(timeline.firstPublicationAfter(call.end() + limits.clocks()));
+        verdict.check(
+                Rule.PUBLISHED_IN_TURN,
+                timeline.publishedAt(revision.seqNo()) <= second,
+                write,
+                "missing from the publication at " + second);
     }
 
     void judge(Search search, View view) {

@@ -267,6 +267,13 @@ final class JudgeTest {
     }
 
     @Test
+    void aWriteMayMissOnePublicationButNotTwo() {
+        Story story = withSecond().publish(7, "w1", THIRD, 0);
+        assertThat(story.broken()).isEmpty();
+        assertThat(story.publish(8, "w1", new CheckpointId(1, 4), 0).broken()).containsExactly(Rule.PUBLISHED_IN_TURN);
+    }
+
+    @Test
     void aPrimaryThatCannotPublishMustRefuse() {
         Function<Story, Set<Rule>> writingLater =
                 story -> story.acknowledge(20, change("third", Action.INDEX), "updated", new Revision(2, 1, 3))
