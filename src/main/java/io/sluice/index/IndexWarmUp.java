@@ -17,6 +17,7 @@ import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.IOUtils;
 
 /** Takes a tiny shard through its whole life, so that a node's first failover does not wait for classes to load. */
 public final class IndexWarmUp {
@@ -44,7 +45,8 @@ public final class IndexWarmUp {
                 }
             }
         } finally {
-            storage.close(true);
+            storage.close();
+            IOUtils.rm(folder);
         }
     }
 

@@ -193,7 +193,7 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
-    public void close(boolean deleteFiles) throws IOException {
+    public void close() throws IOException {
         resources.audits().remove(audit);
         synchronized (writerLock) {
             try {
@@ -201,7 +201,7 @@ public final class LuceneStorage implements ShardStorage {
             } finally {
                 synchronized (swapLock) {
                     try {
-                        folder.close(deleteFiles);
+                        folder.close();
                     } finally {
                         swap(null);
                         release(cores.close());

@@ -216,10 +216,8 @@ final class ShardFolder {
         if (closed) throw new IOException("the shard in " + path + " is closed");
     }
 
-    synchronized void close(boolean deleteFiles) throws IOException {
-        if (closed) return;
+    synchronized void close() {
         closed = true;
         whole.clear();
-        if (deleteFiles) IOUtils.rm(path);
     }
 }

@@ -1,6 +1,7 @@
 package io.sluice.node;
 
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -40,11 +41,13 @@ import io.sluice.search.SearchService;
 import io.sluice.security.Security;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.TcpTransport;
+import io.sluice.transport.Transport.Lane;
 import io.sluice.write.Primaries;
 import io.sluice.write.WriteRouter;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -187,6 +190,11 @@ final class Node {
         WriteRouter writes = new WriteRouter(catalog, cluster, transport);
         FunctionCounter.builder("sluice.write.rejected.items", writes, WriteRouter::rejectedItems)
                 .register(meters);
+        for (Lane lane : Lane.values()) {
+            Tags tags = Tags.of("lane", lane.name().toLowerCase(Locale.ROOT));
+            meters.more().counter("sluice.transport.sent.bytes", tags, transport, it -> it.bytesSent(lane));
+            meters.more().counter("sluice.transport.received.bytes", tags, transport, it -> it.bytesReceived(lane));
+        }
         IndexResolver resolver = new IndexResolver(catalog);
         AdminEndpoints admin =
                 new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);

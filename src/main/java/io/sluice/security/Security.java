@@ -2,8 +2,6 @@ package io.sluice.security;
 
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.PemTrustOptions;
-import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -45,10 +43,6 @@ public record Security(Path directory) {
     public KeyCertOptions keyCertOptions() {
         String file = identityFile().toString();
         return new PemKeyCertOptions().setKeyPath(file).setCertPath(file);
-    }
-
-    public TrustOptions trustOptions() {
-        return new PemTrustOptions().addCertPath(authorityFile().toString());
     }
 
     /** Trusts the cluster's authority and no other. */

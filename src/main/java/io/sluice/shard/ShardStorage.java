@@ -37,8 +37,8 @@ public interface ShardStorage {
     /** The oldest checkpoint that a reader still holds, or {@link CheckpointId#NONE}. It does not block. */
     CheckpointId oldestInUse();
 
-    /** Searches under way finish first, in the background. The shard may be opened again at once. */
-    void close(boolean deleteFiles) throws IOException;
+    /** Searches under way finish first, in the background. The files stay, and the shard may be opened again at once. */
+    void close() throws IOException;
 
     /** A file on its way in. Closing it unfinished keeps the bytes so far. */
     interface Download extends Closeable {

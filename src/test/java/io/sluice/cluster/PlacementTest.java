@@ -39,16 +39,11 @@ class PlacementTest {
         cluster.assertHealthy();
         assertThat(cluster.writers()).hasSize(Math.max(1, nodes / 4));
         // Zones come before an even spread, so a node may be idle only if its zone has all its group's shards already.
-        Set<String> holdAWholeGroup = cluster.running.keySet().stream()
-                .filter(node -> cluster.writers().stream()
-                        .anyMatch(writer -> cluster.copiesOn(node).containsAll(cluster.primariesOn(writer))))
-                .collect(Collectors.toSet());
-        Set<String> fullZones = replicas < 3 ? zonesOf(cluster, holdAWholeGroup) : Set.of();
         if (replicas > 0)
             assertThat(cluster.running.keySet())
                     .filteredOn(node -> cluster.copiesOn(node).isEmpty())
-                    .hasSizeLessThanOrEqualTo(nodes / 3)
-                    .allMatch(node -> fullZones.containsAll(zonesOf(cluster, Set.of(node))));
+                    .hasSizeLessThanOrEqualTo(replicas < 3 ? nodes / 3 : 0)
+                    .allMatch(node -> zoneHasAllOfItsGroup(cluster, node));
         var zoneless = new PlannedCluster(nodes, 0).index("a", 24, replicas);
         if (replicas > 0)
             assertThat(zoneless.running.keySet())
@@ -203,6 +198,17 @@ class PlacementTest {
         cluster.change(name(12), node -> node.slow = true);
         cluster.run(Duration.ofSeconds(1));
         assertThat(cluster.layout().nodes().get(name(12)).requestShare()).isGreaterThan(25);
+    }
+
+    private static boolean zoneHasAllOfItsGroup(PlannedCluster cluster, String node) {
+        Layout.Member member = cluster.layout().nodes().get(node);
+        List<Assignment> group = cluster.layout().shards().values().stream()
+                .filter(shard -> shard.goal().group() == member.seat().group())
+                .toList();
+        return !group.isEmpty()
+                && group.stream()
+                        .allMatch(shard ->
+                                zonesOf(cluster, Set.copyOf(shard.copies())).contains(member.zone()));
     }
 
     private static Set<String> zonesOf(PlannedCluster cluster, Set<String> nodes) {

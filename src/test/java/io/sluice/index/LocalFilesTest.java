@@ -44,7 +44,7 @@ class LocalFilesTest {
 
     @AfterEach
     void close() throws IOException {
-        storage.close(false);
+        storage.close();
         resources.close();
     }
 
@@ -89,7 +89,7 @@ class LocalFilesTest {
         receive(file, length / 2);
         assertThat(storage.has(file)).isFalse();
         assertThat(receive(file, length / 10 * 9)).isEqualTo(length / 2);
-        storage.close(false);
+        storage.close();
         open();
         assertThat(storage.has(file)).isFalse();
         assertThat(receive(file, length)).isEqualTo(length / 10L * 9);
@@ -119,7 +119,7 @@ class LocalFilesTest {
     void stripesResumeInThisProcessAndTheNext(int count) throws IOException {
         IndexFile file = file(100_003);
         long sent = receiveStriped(file, count, 5) + receiveStriped(file, count, 9);
-        storage.close(false);
+        storage.close();
         open();
         assertThat(storage.has(file)).isFalse();
         assertThat(sent + receiveStriped(file, count, 10)).isEqualTo(file.length());
@@ -134,7 +134,7 @@ class LocalFilesTest {
         try (ShardStorage.Download download = storage.download(file, 2)) {
             download.stripes().getLast().append(content(1000), 500, 500);
         }
-        storage.close(false);
+        storage.close();
         open();
         assertThat(storage.has(file)).isFalse();
         assertThat(receiveStriped(file, 2, 10)).isEqualTo(500);
@@ -152,7 +152,7 @@ class LocalFilesTest {
     void stripesThatRottedBetweenProcessesAreDropped() throws IOException {
         IndexFile file = file(1000);
         receiveStriped(file, 4, 5);
-        storage.close(false);
+        storage.close();
         Shards.flipBit(pathOf(file), 510);
         open();
         assertThatThrownBy(() -> receiveStriped(file, 4, 10)).isInstanceOf(CorruptDataException.class);
@@ -184,7 +184,7 @@ class LocalFilesTest {
     @Test
     void aRecordedFileThatWasChangedIsNotTrusted() throws IOException {
         IndexFile file = receiveRecorded();
-        storage.close(false);
+        storage.close();
         Shards.flipBit(pathOf(file), 12_345);
         open();
         assertThat(storage.has(file)).isFalse();
@@ -194,14 +194,14 @@ class LocalFilesTest {
     @Test
     void aRecordedFileIsTrustedAtOnceAndItsRotIsFoundLater() throws IOException {
         IndexFile file = receiveRecorded();
-        storage.close(false);
+        storage.close();
         Shards.flipBit(pathOf(file), 12_345);
         // Rot leaves the file system's stamp as the record has it.
         FileStamp.of(pathOf(file)).record(pathOf(file), file);
         try (IndexResources idle = new IndexResources(new IndexResources.Limits(LARGE, 1 << 30, Duration.ofHours(1)))) {
             LuceneStorage unaudited = LuceneStorage.open(folder, idle, damage::add);
             assertThat(unaudited.has(file)).isTrue();
-            unaudited.close(false);
+            unaudited.close();
         }
         open();
         storage.has(file);
@@ -246,7 +246,7 @@ class LocalFilesTest {
 
     @Test
     void keepOnlyDropsOtherFilesPartsAndStrays() throws IOException {
-        storage.close(false);
+        storage.close();
         Files.writeString(folder.resolve("stray"), "x");
         Files.writeString(folder.resolve("gone.cfs" + FileStamp.RECORD_SUFFIX), "x");
         open();

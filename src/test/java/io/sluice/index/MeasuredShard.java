@@ -21,6 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A primary and a replica in one thread, with the CPU and bytes of each step of a refresh added up. */
@@ -29,6 +30,7 @@ final class MeasuredShard implements Closeable {
 
     final LuceneStorage replica;
     final ShardWriter writer;
+    private final Path root;
     private final Analyzer analyzer;
     private final IndexResources resources;
     private final LuceneStorage primary;
@@ -40,6 +42,7 @@ final class MeasuredShard implements Closeable {
     private long releaseNanosBefore;
 
     MeasuredShard(Path root, Analyzer analyzer, IndexResources.Limits limits) throws IOException {
+        this.root = root;
         this.analyzer = analyzer;
         this.resources = new IndexResources(limits);
         this.primary = LuceneStorage.open(root.resolve("primary"), resources, _ -> {});
@@ -123,8 +126,9 @@ final class MeasuredShard implements Closeable {
 
     @Override
     public void close() throws IOException {
-        primary.close(true);
-        replica.close(true);
+        primary.close();
+        replica.close();
+        IOUtils.rm(root.resolve("primary"), root.resolve("replica"));
         resources.close();
     }
 }

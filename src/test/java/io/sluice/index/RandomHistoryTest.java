@@ -150,7 +150,7 @@ class RandomHistoryTest {
     }
 
     private void restart(Node node, Random random) throws IOException {
-        node.storage.close(false);
+        node.storage.close();
         for (String name : Shards.filesIn(node.folder)) {
             Path file = node.folder.resolve(name);
             long size = Files.size(file);
@@ -170,8 +170,7 @@ class RandomHistoryTest {
         for (Node node : nodes) {
             follow(node);
             Shards.eventually(() -> assertThat(Shards.filesIn(node.folder)).isEqualTo(needed));
-            node.storage.close(true);
+            node.storage.close();
         }
-        assertThat(root).isEmptyDirectory();
     }
 }

@@ -26,6 +26,7 @@ import org.apache.lucene.search.LRUQueryCache;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryCachingPolicy;
 import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 
 class ServingTest extends ShardTestBase {
@@ -71,7 +72,8 @@ class ServingTest extends ShardTestBase {
         Snapshot snapshot = refresh();
         try (ShardView held = Shards.view(replica)) {
             replica.keepOnly(Set.of());
-            replica.close(true);
+            replica.close();
+            IOUtils.rm(root.resolve("replica"));
             assertThat(replica.acquire()).isNull();
             replica = LuceneStorage.open(root.resolve("replica"), resources, damage::add);
             bucket.follow(replica, latest, snapshot);

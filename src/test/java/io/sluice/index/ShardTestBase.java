@@ -35,8 +35,8 @@ abstract class ShardTestBase {
 
     @AfterEach
     void close() throws IOException {
-        primary.close(true);
-        replica.close(true);
+        primary.close();
+        replica.close();
         resources.close();
     }
 

@@ -48,6 +48,7 @@ class AnswerShapeTest {
             {'missing':{'field':'listed'},'meta':{'x':1}} | {'missing#a':{'meta':{'x':1},'doc_count':2}}
             {'min':{'field':'listed','format':'yyyy-MM'}} | {'min#a':{'value':1.7672256E12,'value_as_string':'2026-01'}}
             {'terms':{'field':'_index'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'items','doc_count':4}]}}
+            {'terms':{'field':'brand'},'aggs':{'m':{'min':{'field':'absent'}}}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'acme','doc_count':2,'min#m':{'value':null}},{'key':'bolt','doc_count':1,'min#m':{'value':null}}]}}
             {'avg':{'field':'absent'}} | {'avg#a':{'value':null}}
             {'sum':{'field':'price','missing':1}} | {'sum#a':{'value':58.5}}
             {'value_count':{'field':'sizes'}} | {'value_count#a':{'value':4}}

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -84,6 +85,38 @@ class RandomSearchTest {
             rig.publish();
             for (int i = 0; i < 6; i++)
                 check("{'bool':{'must':%s,'filter':{'term':{'sold':true}}}}".formatted(query(0)));
+        }
+    }
+
+    /** Lucene counts a term from its statistics, which it finds by a segment's number in the shard. */
+    @Test
+    void aCommonTermIsCountedInEachShardOfANode() throws IOException {
+        try (SearchRig opened = new SearchRig(root, 2)) {
+            for (int id = 0; id < 17_000; id++) opened.shards.get(0).put("" + id, "{\"sold\":true}");
+            for (int id = 0; id < 18_000; id++) opened.shards.get(1).put("" + id, "{\"sold\":" + (id >= 500) + "}");
+            opened.publish();
+            JsonNode answer =
+                    opened.node("p").request("count", "preference=_primary", "{'query':{'term':{'sold':true}}}");
+            assertThat(answer.path("count").asInt()).isEqualTo(34_500);
+        }
+    }
+
+    /** The comparison with OpenSearch cannot judge this, since OpenSearch skips values here. */
+    @Test
+    void aScaledFloatSortsByItsValue() throws IOException {
+        List<Integer> cents =
+                new ArrayList<>(IntStream.range(-3_000, 3_000).boxed().toList());
+        Collections.shuffle(cents, new Random(4));
+        try (SearchRig opened = new SearchRig(root, 2)) {
+            for (int cost : cents) opened.shards.get(cost & 1).put("" + cost, "{\"cost\":" + cost / 100.0 + "}");
+            opened.shards.getFirst().put("none", "{}");
+            opened.publish();
+            Function<String, List<String>> top = rest ->
+                    SearchRig.ids(opened.node("client").search("", "{'size':3,'track_total_hits':false," + rest + "}"));
+            assertThat(top.apply("'sort':{'cost':'desc'}")).containsExactly("2999", "2998", "2997");
+            assertThat(top.apply("'sort':{'cost':{'missing':'_first'}}")).containsExactly("none", "-3000", "-2999");
+            assertThat(top.apply("'sort':{'cost':'desc'},'search_after':[0.01]"))
+                    .containsExactly("0", "-1", "-2");
         }
     }
 

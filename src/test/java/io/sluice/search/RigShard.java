@@ -95,6 +95,6 @@ final class RigShard implements Closeable {
 
     @Override
     public void close() throws IOException {
-        storage.close(true);
+        storage.close();
     }
 }

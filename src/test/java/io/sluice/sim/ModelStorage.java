@@ -203,7 +203,7 @@ final class ModelStorage implements ShardStorage {
     }
 
     @Override
-    public void close(boolean deleteFiles) {
+    public void close() {
         closed = true;
     }
 

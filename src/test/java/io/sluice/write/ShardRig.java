@@ -101,7 +101,7 @@ final class ShardRig implements AutoCloseable {
     @Override
     public void close() throws IOException {
         primary.close();
-        storage.close(true);
+        storage.close();
         resources.close();
     }
 }

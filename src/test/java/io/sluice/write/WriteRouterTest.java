@@ -110,7 +110,7 @@ class WriteRouterTest {
         router.close();
         primary.close();
         nodes.values().forEach(Primaries::close);
-        storage.close(true);
+        storage.close();
         resources.close();
     }
 

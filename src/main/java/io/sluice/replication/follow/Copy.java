@@ -211,7 +211,7 @@ public final class Copy {
         if (current == null) return;
         current.merges().stopAll();
         try {
-            node.fibers().perform(() -> current.storage().close(false));
+            node.fibers().perform(() -> current.storage().close());
         } catch (UncheckedIOException e) {
             LOG.warn("could not close {}", shard, e);
         }

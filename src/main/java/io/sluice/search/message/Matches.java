@@ -36,10 +36,6 @@ public record Matches(long total, float maxScore, List<Hit> hits) {
         return new Matches(total, maxScore, best);
     }
 
-    public Matches withHits(List<Hit> others) {
-        return new Matches(total, maxScore, others);
-    }
-
     public long jsonBytes() {
         long bytes = 0;
         for (Hit hit : hits) bytes += hit.json().length;
