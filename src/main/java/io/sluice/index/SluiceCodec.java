@@ -2,6 +2,7 @@ package io.sluice.index;
 
 import java.io.IOException;
 import org.apache.lucene.codecs.FilterCodec;
+import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.StoredFieldsFormat;
 import org.apache.lucene.codecs.compressing.CompressionMode;
 import org.apache.lucene.codecs.compressing.Compressor;
@@ -29,6 +30,8 @@ public final class SluiceCodec extends FilterCodec {
     private final StoredFieldsFormat storedFields =
             new Lucene90CompressingStoredFieldsFormat("SluiceStoredFields", new LargeBlocksOnly(), SLICE_BYTES, 1, 10);
 
+    private final PostingsFormat postings = new HeapNormsPostings(delegate.postingsFormat());
+
     /** For Lucene's service loader. */
     public SluiceCodec() {
         super("Sluice1", new Lucene104Codec());
@@ -37,6 +40,11 @@ public final class SluiceCodec extends FilterCodec {
     @Override
     public StoredFieldsFormat storedFieldsFormat() {
         return storedFields;
+    }
+
+    @Override
+    public PostingsFormat postingsFormat() {
+        return postings;
     }
 
     private static final class LargeBlocksOnly extends CompressionMode {

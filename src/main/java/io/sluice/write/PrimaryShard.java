@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #capture} and {@link #stop}. No answer leaves before the log proves that this was still the primary.
  */
 final class PrimaryShard implements Primary {
+    /** About 200 listings. More than that, as after a seller's feed, would keep writes waiting for tens of milliseconds. */
+    private static final long FLUSH_UNLOCKED_BYTES = 2 << 20;
+
     private final long term;
     private final LuceneStorage storage;
     private final ShardWriter writer;
@@ -278,7 +281,7 @@ final class PrimaryShard implements Primary {
     @Override
     public Capture capture() throws IOException {
         // Writes go on during this flush, which leaves little for the one under the lock. It costs a second segment.
-        if (documents.unflushedBytes() > PrimaryMemory.SHARD_UNFLUSHED_BYTES / 8) documents.flush();
+        if (documents.unflushedBytes() > FLUSH_UNLOCKED_BYTES) documents.flush();
         lock.lock();
         try {
             if (torn) throw new IOException("the index holds part of a batch that is not in the log");

@@ -136,9 +136,15 @@ final class WriterLog {
             }
             uploading.add(slot);
             node.fibers().start(() -> upload(slot));
-            node.fibers()
-                    .sleep(Math.round(INTERVAL_MILLIS * node.bucket().budget().logStretch()));
+            node.fibers().sleep(millisToNextBeat());
         }
+    }
+
+    /** All writers cut at the same wall-clock instants, so that a bulk waits for one cut and not for the last of many. */
+    private long millisToNextBeat() {
+        long interval = Math.round(INTERVAL_MILLIS * node.bucket().budget().logStretch());
+        long wait = interval - Math.floorMod(node.fibers().wallMillis(), interval);
+        return wait < interval / 2 ? wait + interval : wait;
     }
 
     private synchronized boolean isEnded() {
