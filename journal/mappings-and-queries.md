@@ -42,7 +42,8 @@ can make go backward, are cleared, since nothing reads them.
 | An empty string in a number field did not take `null_value` | Fixed |
 | `[1, "b"]` in a new field got another error type; `[1, 1.5]` would have been truncated | Both are refused, as in OpenSearch |
 
-It also found answers where OpenSearch 3.5.0 is wrong, which we do not copy. The generator leaves these out:
+It also found answers where OpenSearch 3.5.0 is wrong, which we do not copy. The generator leaves these out, and `RandomSearchTest` and
+`AnswerShapeTest` hold them to plain answers:
 
 - A sort by a `scaled_float` skipped the largest values, or failed with a 500.
 - A nested `min` on an unmapped field emptied the buckets around it.

@@ -69,6 +69,7 @@ final class ArchitectureTest {
     @Test
     void packagesHaveNoCycles() {
         slices().matching("io.sluice.(*)..").should().beFreeOfCycles().check(CLASSES);
+        slices().matching("io.sluice.cluster.(*)..").should().beFreeOfCycles().check(CLASSES);
         slices().matching("io.sluice.replication.(*)..")
                 .should()
                 .beFreeOfCycles()

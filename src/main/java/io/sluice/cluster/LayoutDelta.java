@@ -21,20 +21,20 @@ public record LayoutDelta(
         String controller,
         SortedMap<String, Optional<Member>> nodes,
         SortedMap<ShardId, Optional<Assignment>> shards) {
-    static LayoutDelta whole(Layout layout) {
+    public static LayoutDelta whole(Layout layout) {
         return new LayoutDelta(
                 Stamp.NONE, Stamp.of(layout), layout.controller(), present(layout.nodes()), present(layout.shards()));
     }
 
     /** Returns the same layout if this change is not newer, or does not start from it. */
-    Layout applyTo(Layout layout) {
+    public Layout applyTo(Layout layout) {
         Layout base = from.equals(Stamp.NONE) ? Layout.NONE : layout;
         if (!to.isAfter(Stamp.of(layout)) || !from.equals(Stamp.of(base))) return layout;
         return new Layout(
                 to.epoch(), to.version(), controller, apply(base.nodes(), nodes), apply(base.shards(), shards));
     }
 
-    static LayoutDelta fromBytes(byte[] bytes) {
+    public static LayoutDelta fromBytes(byte[] bytes) {
         Decoder in = new Decoder(bytes);
         return new LayoutDelta(
                 Stamp.readFrom(in),

@@ -5,21 +5,21 @@ import io.sluice.common.Encoder;
 
 /** A layout's place in the order of all layouts. No version outranks a later epoch. */
 public record Stamp(long epoch, long version) {
-    static final Stamp NONE = of(Layout.NONE);
+    public static final Stamp NONE = of(Layout.NONE);
 
-    static Stamp of(Layout layout) {
+    public static Stamp of(Layout layout) {
         return new Stamp(layout.epoch(), layout.version());
     }
 
-    static Stamp readFrom(Decoder in) {
+    public static Stamp readFrom(Decoder in) {
         return new Stamp(in.number(), in.number());
     }
 
-    void writeTo(Encoder out) {
+    public void writeTo(Encoder out) {
         out.number(epoch).number(version);
     }
 
-    boolean isAfter(Stamp other) {
+    public boolean isAfter(Stamp other) {
         return epoch != other.epoch ? epoch > other.epoch : version > other.version;
     }
 }

@@ -15,14 +15,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Writes a {@link NodeStatus} as its difference from an earlier one, and reads it back. */
-final class StatusDelta {
+public final class StatusDelta {
     /** The difference from this is the whole status. */
-    static final NodeStatus NOTHING = new NodeStatus(0, 0, 0, 0, List.of(), List.of(), List.of());
+    public static final NodeStatus NOTHING = new NodeStatus(0, 0, 0, 0, List.of(), List.of(), List.of());
 
     private StatusDelta() {}
 
     /** Blurs what changes with every refresh and means nothing to the controller, so that a healthy node has no news. */
-    static NodeStatus forController(NodeStatus status) {
+    public static NodeStatus forController(NodeStatus status) {
         return new NodeStatus(
                 status.storeFailingMillis(),
                 status.freeDiskBytes(),
@@ -40,7 +40,7 @@ final class StatusDelta {
                         .toList());
     }
 
-    static void write(NodeStatus base, NodeStatus status, Encoder out) {
+    public static void write(NodeStatus base, NodeStatus status, Encoder out) {
         out.number(status.storeFailingMillis()).number(status.freeDiskBytes()).number(status.totalDiskBytes());
         out.fixedLong(Double.doubleToLongBits(status.requestsPerSecond()));
         writeChanges(base.storedShards(), status.storedShards(), id -> id, ShardId::writeTo, out);
@@ -48,7 +48,7 @@ final class StatusDelta {
         writeChanges(base.primaries(), status.primaries(), PrimaryStatus::shard, StatusDelta::write, out);
     }
 
-    static NodeStatus read(NodeStatus base, Decoder in) {
+    public static NodeStatus read(NodeStatus base, Decoder in) {
         return new NodeStatus(
                 in.number(),
                 in.number(),
@@ -59,7 +59,7 @@ final class StatusDelta {
                 readChanges(base.primaries(), PrimaryStatus::shard, StatusDelta::readPrimary, in));
     }
 
-    static <T> Map<ShardId, T> byShard(List<T> values, Function<T, ShardId> shardOf) {
+    public static <T> Map<ShardId, T> byShard(List<T> values, Function<T, ShardId> shardOf) {
         Map<ShardId, T> byShard = new LinkedHashMap<>();
         values.forEach(value -> byShard.put(shardOf.apply(value), value));
         return byShard;

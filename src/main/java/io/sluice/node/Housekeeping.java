@@ -1,8 +1,8 @@
 package io.sluice.node;
 
 import io.sluice.catalog.CatalogService;
-import io.sluice.cluster.ClusterNode;
 import io.sluice.cluster.Layout;
+import io.sluice.cluster.control.ClusterNode;
 import io.sluice.common.ShardId;
 import io.sluice.metrics.NodeMetrics;
 import io.sluice.replication.Replication;

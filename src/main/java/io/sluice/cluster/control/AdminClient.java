@@ -1,0 +1,103 @@
+package io.sluice.cluster.control;
+
+import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.cluster.StatusDelta;
+import io.sluice.common.Decoder;
+import io.sluice.common.Encoder;
+import io.sluice.common.Failures;
+import io.sluice.common.ShardId;
+import io.sluice.common.SluiceException;
+import io.sluice.transport.Transport;
+import io.sluice.transport.UnreachableException;
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** {@link ClusterAdmin} over the transport, with the controller's end of each order. */
+final class AdminClient implements ClusterAdmin {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(5);
+    private static final String NO_CONTROLLER = "cluster_manager_not_discovered_exception";
+    private static final long RETRY_MILLIS = 200;
+    private static final int ATTEMPTS = 25;
+
+    private final Transport transport;
+    private final Supplier<Layout> layout;
+    private final String localNode;
+
+    AdminClient(Transport transport, Supplier<Layout> layout, String localNode) {
+        this.transport = transport;
+        this.layout = layout;
+        this.localNode = localNode;
+    }
+
+    static SluiceException noController(String detail) {
+        return new SluiceException(503, NO_CONTROLLER, "the cluster has no controller at present: " + detail);
+    }
+
+    static void serve(Transport transport, Office office) {
+        transport.register(Actions.MOVE, (_, request) -> {
+            Decoder in = new Decoder(request);
+            return office.order(planner -> planner.move(ShardId.readFrom(in), in.string(), in.string()))
+                    .thenApply(_ -> Actions.EMPTY);
+        });
+        transport.register(Actions.DRAIN, (_, request) -> {
+            Decoder in = new Decoder(request);
+            return office.order(planner -> planner.drain(in.string(), in.flag()))
+                    .thenApply(_ -> Actions.EMPTY);
+        });
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        Layout asked = layout.get();
+        SortedMap<String, NodeStatus> answers = new ConcurrentSkipListMap<>();
+        Stream<String> alive =
+                asked.nodes().values().stream().filter(Layout.Member::alive).map(Layout.Member::name);
+        return CompletableFuture.allOf(Stream.concat(Stream.of(localNode), alive)
+                        .distinct()
+                        .map(node -> transport
+                                .call(node, Actions.FETCH_STATUS, Actions.EMPTY, STATUS_TIMEOUT)
+                                .thenAccept(reply ->
+                                        answers.put(node, StatusDelta.read(StatusDelta.NOTHING, new Decoder(reply)))))
+                        .toArray(CompletableFuture[]::new))
+                .handle((_, _) -> new ClusterStatus(layout.get(), answers));
+    }
+
+    @Override
+    public CompletableFuture<Void> move(ShardId shard, String from, String to) {
+        Encoder out = new Encoder();
+        shard.writeTo(out);
+        return order(Actions.MOVE, out.string(from).string(to).toBytes(), ATTEMPTS);
+    }
+
+    @Override
+    public CompletableFuture<Void> drain(String node, boolean draining) {
+        return order(Actions.DRAIN, new Encoder().string(node).flag(draining).toBytes(), ATTEMPTS);
+    }
+
+    /** Waits out a change of controller. An order that timed out may have been obeyed, so it is not sent again. */
+    private CompletableFuture<Void> order(Transport.Action action, byte[] request, int attemptsLeft) {
+        return transport
+                .call(layout.get().controller(), action, request, ORDER_TIMEOUT)
+                .thenRun(() -> {})
+                .exceptionallyCompose(failure -> {
+                    if (!(Failures.unwrap(failure) instanceof SluiceException error) || error.status() != 503)
+                        return CompletableFuture.failedFuture(failure);
+                    if (attemptsLeft <= 1
+                            || (error instanceof UnreachableException unreachable && unreachable.timedOut())) {
+                        return CompletableFuture.failedFuture(
+                                error.type().equals(NO_CONTROLLER) ? error : noController(error.reason()));
+                    }
+                    return CompletableFuture.runAsync(
+                                    () -> {}, CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS))
+                            .thenCompose(_ -> order(action, request, attemptsLeft - 1));
+                });
+    }
+}

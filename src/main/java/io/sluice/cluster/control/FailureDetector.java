@@ -1,0 +1,121 @@
+package io.sluice.cluster.control;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which nodes are gone, from the fate of the controller's probes. A wrong verdict is safe but costs a failover, so a
+ * node is convicted only once other nodes have answered probes that were sent after it failed. That tells its trouble from
+ * the controller's own.
+ */
+final class FailureDetector {
+    static final long SILENCE_MILLIS = 3_000;
+
+    /** Witnesses against a silent node must have been asked within this much of the end of its time. */
+    private static final long WITNESS_WINDOW_MILLIS = 600;
+
+    private static final long CUT_OFF_MILLIS = 6_000;
+
+    private static final class Contact {
+        long heardAtMillis;
+        long answeredProbeSentAtMillis = Long.MIN_VALUE;
+        long firstRefusedAtMillis;
+        int refusals;
+        boolean gone;
+
+        /** One closed connection is not enough: the next attempt, which is made at once, tells whether it was the node. */
+        boolean refuses() {
+            return refusals >= 2;
+        }
+    }
+
+    private final Map<String, Contact> contacts = new TreeMap<>();
+    private boolean suspects;
+
+    /** Starts to watch a node, which is taken to be alive or gone until it shows otherwise. */
+    void watch(String node, boolean alive, long nowMillis) {
+        if (contacts.containsKey(node)) return;
+        Contact contact = new Contact();
+        contact.heardAtMillis = nowMillis;
+        contact.gone = !alive;
+        contacts.put(node, contact);
+    }
+
+    void forget(String node) {
+        contacts.remove(node);
+    }
+
+    void onAnswer(String node, long sentAtMillis, long nowMillis) {
+        Contact contact = Objects.requireNonNull(contacts.get(node));
+        contact.heardAtMillis = nowMillis;
+        contact.answeredProbeSentAtMillis = sentAtMillis;
+        contact.refusals = 0;
+        contact.gone = false;
+    }
+
+    /** Returns whether this is news, which calls for probing everyone at once. */
+    boolean onRefusal(String node, long nowMillis) {
+        Contact contact = Objects.requireNonNull(contacts.get(node));
+        suspects |= !contact.gone;
+        if (contact.refusals++ > 0) return false;
+        contact.firstRefusedAtMillis = nowMillis;
+        return !contact.gone;
+    }
+
+    /**
+     * Returns the nodes that are newly gone.
+     *
+     * @param registered the nodes that the coordinator lists, or null unless it vouches for this controller
+     */
+    List<String> convict(@Nullable Set<String> registered, long nowMillis) {
+        List<String> convicted = new ArrayList<>();
+        contacts.forEach((node, contact) -> {
+            if (contact.gone || !(contact.refuses() || nowMillis - contact.heardAtMillis >= SILENCE_MILLIS)) return;
+            if ((registered != null && !registered.contains(node)) || hasWitnesses(contact, registered != null))
+                convicted.add(node);
+        });
+        convicted.forEach(node -> Objects.requireNonNull(contacts.get(node)).gone = true);
+        suspects = count(contact -> !contact.gone && contact.refusals > 0) > 0;
+        return convicted;
+    }
+
+    /** Whether a node refuses connections and only waits for witnesses. */
+    boolean hasSuspects() {
+        return suspects;
+    }
+
+    /** Without the coordinator's backing, a controller may act only while this holds, or two could fight over the shards. */
+    boolean hearsMajority(long nowMillis) {
+        return 2
+                        * count(contact -> contact.refusals == 0
+                                && !contact.gone
+                                && nowMillis - contact.heardAtMillis < SILENCE_MILLIS)
+                > contacts.size();
+    }
+
+    /** Whether most nodes have been out of reach for longer than the coordinator takes to drop a dead one. */
+    boolean isCutOff(long nowMillis) {
+        return 2 * count(contact -> !contact.gone && nowMillis - contact.heardAtMillis >= CUT_OFF_MILLIS)
+                > count(contact -> !contact.gone);
+    }
+
+    /** The controller's own node is one of the contacts, and always answers. */
+    private boolean hasWitnesses(Contact suspect, boolean backed) {
+        long since = suspect.refuses()
+                ? suspect.firstRefusedAtMillis
+                : suspect.heardAtMillis + SILENCE_MILLIS - WITNESS_WINDOW_MILLIS;
+        int witnesses = count(contact -> contact.answeredProbeSentAtMillis >= since && contact.refusals == 0);
+        if (!backed) return 2 * witnesses > contacts.size();
+        return 2 * witnesses >= count(contact -> !contact.gone) || (suspect.refuses() && witnesses > 1);
+    }
+
+    private int count(Predicate<Contact> test) {
+        return (int) contacts.values().stream().filter(test).count();
+    }
+}

@@ -1,0 +1,25 @@
+package io.sluice.cluster.control;
+
+import io.sluice.common.Decoder;
+import io.sluice.common.Encoder;
+import java.util.List;
+
+/**
+ * The controller's call to a node.
+ *
+ * @param knownReport the number of the node's last report that the controller has, or 0
+ * @param deltas encoded {@link io.sluice.cluster.LayoutDelta}s, oldest first, so that each is encoded once for all nodes
+ */
+record Probe(long knownReport, List<byte[]> deltas) {
+    static Probe fromBytes(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new Probe(in.number(), in.list(Decoder::bytes));
+    }
+
+    byte[] toBytes() {
+        return new Encoder()
+                .number(knownReport)
+                .list(deltas, (delta, out) -> out.bytes(delta))
+                .toBytes();
+    }
+}

@@ -1,0 +1,150 @@
+package io.sluice.cluster.control;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.LayoutDelta;
+import io.sluice.common.Failures;
+import io.sluice.transport.AddressBook;
+import io.sluice.transport.Transport;
+import io.sluice.transport.UnreachableException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The controller's conversation with the nodes: one probe at a time to each, a few times a second and whenever there is news. */
+final class Prober {
+    private static final long PROBE_EVERY_MILLIS = 200;
+    private static final Duration TIMEOUT = Duration.ofMillis(FailureDetector.SILENCE_MILLIS);
+
+    interface Listener {
+        void onReport(Report report, @Nullable Report previous);
+
+        void onRefusal();
+    }
+
+    private static final class Peer {
+        final String name;
+        String address;
+
+        @Nullable
+        Report report;
+
+        boolean inFlight;
+        boolean wanted;
+        boolean tried;
+        boolean answering;
+        long sentAtMillis = Long.MIN_VALUE / 2;
+
+        Peer(String name, String address) {
+            this.name = name;
+            this.address = address;
+        }
+    }
+
+    final FailureDetector detector = new FailureDetector();
+
+    private final Map<String, Peer> peers = new TreeMap<>();
+    private final LayoutHistory history = new LayoutHistory();
+    private final Transport transport;
+    private final AddressBook addresses;
+    private final ControllerClock clock;
+    private final Executor thread;
+    private final Listener listener;
+
+    Prober(Transport transport, AddressBook addresses, ControllerClock clock, Executor thread, Listener listener) {
+        this.transport = transport;
+        this.addresses = addresses;
+        this.clock = clock;
+        this.thread = thread;
+        this.listener = listener;
+    }
+
+    void add(String node, String address, boolean alive) {
+        peers.computeIfAbsent(node, _ -> new Peer(node, address)).address = address;
+        detector.watch(node, alive, clock.nowMillis());
+    }
+
+    boolean knows(String node) {
+        return peers.containsKey(node);
+    }
+
+    void retain(Predicate<String> keep) {
+        for (String node : peers.keySet().stream().filter(keep.negate()).toList()) {
+            peers.remove(node);
+            detector.forget(node);
+        }
+    }
+
+    boolean hasTriedAll() {
+        return peers.values().stream().allMatch(peer -> peer.tried);
+    }
+
+    /** The last report of each node that answered its last probe. */
+    List<Report> reports() {
+        return peers.values().stream()
+                .filter(peer -> peer.answering)
+                .flatMap(peer -> Stream.ofNullable(peer.report))
+                .toList();
+    }
+
+    void publish(LayoutDelta delta, Layout result) {
+        history.add(delta, result);
+        peers.values().stream().filter(peer -> peer.answering).forEach(this::probeNow);
+    }
+
+    void probeNow(String node) {
+        Peer peer = peers.get(node);
+        if (peer != null) probeNow(peer);
+    }
+
+    void probeThoseDue() {
+        long due = clock.nowMillis() - PROBE_EVERY_MILLIS;
+        peers.values().stream()
+                .filter(peer -> !peer.inFlight && peer.sentAtMillis <= due)
+                .forEach(this::probeNow);
+    }
+
+    private void probeNow(Peer peer) {
+        peer.wanted = peer.inFlight;
+        if (peer.inFlight) return;
+        peer.inFlight = true;
+        peer.sentAtMillis = clock.nowMillis();
+        Report known = peer.report;
+        // A node that has been away first reports, so that the first layout it sees already has it back.
+        List<byte[]> deltas = known != null && peer.answering ? history.since(known.layout()) : List.of();
+        addresses.put(peer.name, peer.address);
+        transport
+                .call(
+                        peer.name,
+                        Actions.PROBE,
+                        new Probe(known == null ? 0 : known.number(), deltas).toBytes(),
+                        TIMEOUT)
+                .thenApply(reply -> Report.fromBytes(reply, known))
+                .whenCompleteAsync((report, failure) -> onOutcome(peer, report, failure), thread);
+    }
+
+    private void onOutcome(Peer peer, Report report, @Nullable Throwable failure) {
+        if (!peer.equals(peers.get(peer.name))) return;
+        peer.tried = true;
+        peer.answering = failure == null;
+        if (failure == null) {
+            Report previous = peer.report;
+            peer.report = report;
+            detector.onAnswer(peer.name, peer.sentAtMillis, clock.nowMillis());
+            listener.onReport(report, previous);
+            peer.wanted |= history.isAheadOf(report.layout());
+        } else if (Failures.unwrap(failure) instanceof UnreachableException unreachable && !unreachable.timedOut()) {
+            if (detector.onRefusal(peer.name, clock.nowMillis())) {
+                peer.wanted = true;
+                peers.values().stream().filter(other -> other.answering).forEach(this::probeNow);
+            }
+            listener.onRefusal();
+        }
+        peer.inFlight = false;
+        if (peer.wanted) probeNow(peer);
+    }
+}

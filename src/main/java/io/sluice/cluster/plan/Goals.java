@@ -1,0 +1,170 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.Layout.Pin;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the nodes for each shard of one group: the writer, then other members, then nodes borrowed from other groups. The
+ * same inputs give the same goals again, so nothing moves without a cause.
+ */
+final class Goals {
+    private final Group group;
+    private final Collection<NodeState> everyNode;
+    private final boolean calm;
+    /** Nodes outside the group that its shards use. Using the same few keeps the number of store requests down. */
+    private final Set<NodeState> borrowed = new LinkedHashSet<>();
+    /** The member that gets every shard with two or more replicas, so that they can all fail over to it. */
+    private final @Nullable NodeState deputy;
+
+    private Goals(Group group, Collection<NodeState> everyNode) {
+        this.group = group;
+        this.everyNode = everyNode;
+        this.calm = group.isCalm();
+        this.deputy = chooseDeputy(group);
+    }
+
+    static void update(Group group, Collection<NodeState> everyNode) {
+        Goals goals = new Goals(group, everyNode);
+        group.shards.forEach(goals::choose);
+        if (goals.calm) goals.evenOutMembers();
+    }
+
+    private static @Nullable NodeState chooseDeputy(Group group) {
+        NodeState writer = group.writer;
+        if (writer == null) return null;
+        return group.members.stream()
+                .filter(node -> !node.equals(writer))
+                .min(Comparator.comparing((NodeState node) -> node.zone.equals(writer.zone))
+                        .thenComparingInt(node -> -Group.count(
+                                group.shards, shard -> shard.wantedReplicas > 1 && node.intended.contains(shard)))
+                        .thenComparingInt(node -> -Group.count(group.shards, node::stores))
+                        .thenComparing(node -> node.controller)
+                        .thenComparing(node -> node.name))
+                .orElse(null);
+    }
+
+    private void choose(ShardState shard) {
+        boolean stayPut = !shard.goal().isEmpty() && (shard.pin != Pin.NONE || !calm);
+        NodeState primary = choosePrimary(shard, stayPut);
+        if (primary == null) return;
+        List<NodeState> chosen = new ArrayList<>(List.of(primary));
+        while (chosen.size() <= shard.wantedReplicas) {
+            NodeState next = chooseReplica(shard, chosen, stayPut);
+            if (next == null) break;
+            chosen.add(next);
+        }
+        // The order of replicas means nothing, and changing it would send a new layout.
+        chosen.subList(1, chosen.size()).sort(Comparator.comparing(node -> node.name));
+        shard.setGoal(chosen);
+        if (shard.pin == Pin.NONE)
+            chosen.stream().filter(node -> !isMember(node)).forEach(borrowed::add);
+    }
+
+    private @Nullable NodeState choosePrimary(ShardState shard, boolean stayPut) {
+        Predicate<NodeState> canLead = node -> node.isFit() && !shard.shuns(node) && node.hasRoomFor(shard);
+        if (shard.pin == Pin.COPIES_AND_PRIMARY) {
+            if (!shard.goal().isEmpty() && canLead.test(shard.goal().getFirst()))
+                return shard.goal().getFirst();
+            shard.pin = Pin.COPIES;
+        }
+        NodeState writer = group.writer != null && canLead.test(group.writer) ? group.writer : null;
+        if (writer != null && (!stayPut || shard.goal().contains(writer))) return writer;
+        Comparator<NodeState> preference = Comparator.comparing((NodeState node) -> !shard.isMeantToLead(node))
+                .thenComparing(node -> !node.serves(shard))
+                .thenComparing(node -> !isMember(node))
+                .thenComparing(node -> !borrowed.contains(node))
+                .thenComparing(node -> node.controller)
+                .thenComparingInt(node -> node.intended.size())
+                .thenComparing(node -> node.name);
+        NodeState current = shard.primary;
+        return shard.involved().stream()
+                .filter(canLead)
+                .min(preference)
+                .or(() -> Optional.ofNullable(writer))
+                .or(() -> everyNode.stream().filter(canLead).min(preference))
+                // A poor primary is better than none.
+                .or(() -> Optional.ofNullable(current).filter(NodeState::isPresent))
+                .or(() -> everyNode.stream().filter(NodeState::isPresent).min(preference))
+                .orElse(current);
+    }
+
+    private @Nullable NodeState chooseReplica(ShardState shard, List<NodeState> chosen, boolean stayPut) {
+        Predicate<NodeState> available = node -> !chosen.contains(node) && canHold(node, shard);
+        Comparator<NodeState> preference = Comparator.comparing(shard::shuns)
+                .thenComparing(node -> stayPut && !node.intended.contains(shard))
+                .thenComparing(node -> !isMember(node))
+                .thenComparingInt(node -> zoneMates(node, chosen))
+                .thenComparing(node -> !(shard.wantedReplicas > 1 && node.equals(deputy)))
+                .thenComparing(node -> !borrowed.contains(node))
+                .thenComparing(node -> !node.intended.contains(shard))
+                .thenComparing(node -> !node.holds(shard))
+                .thenComparing(node -> !node.stores(shard))
+                .thenComparing(NodeState::isWriter)
+                .thenComparingInt(node -> node.intended.size())
+                .thenComparing(node -> node.name);
+        return Stream.of(group.members, shard.involved(), borrowed)
+                .flatMap(Collection::stream)
+                .filter(available.and(node -> !shard.shuns(node)))
+                .min(preference)
+                .or(() -> everyNode.stream().filter(available).min(preference))
+                .orElse(null);
+    }
+
+    /** In a group with more members than a shard has copies, such as after a join, each member takes its part. */
+    private void evenOutMembers() {
+        boolean moved = true;
+        while (moved) {
+            moved = false;
+            List<NodeState> byLoad = group.members.stream()
+                    .filter(node -> !node.isWriter())
+                    .sorted(Comparator.comparingInt(this::load))
+                    .toList();
+            for (NodeState light : byLoad) {
+                for (NodeState heavy : byLoad.reversed()) {
+                    if (load(heavy) - load(light) >= 2) moved |= shiftOneReplica(heavy, light);
+                }
+            }
+        }
+    }
+
+    private boolean shiftOneReplica(NodeState from, NodeState to) {
+        for (ShardState shard : group.shards) {
+            if (shard.pin != Pin.NONE
+                    || shard.goal().indexOf(from) < 1
+                    || shard.goal().contains(to)) continue;
+            if ((shard.wantedReplicas > 1 && from.equals(deputy)) || shard.shuns(to) || !canHold(to, shard)) continue;
+            List<NodeState> goal = new ArrayList<>(shard.goal());
+            goal.remove(from);
+            if (zoneMates(to, goal) > zoneMates(from, goal)) continue;
+            goal.add(to);
+            shard.setGoal(goal);
+            return true;
+        }
+        return false;
+    }
+
+    private int load(NodeState member) {
+        return Group.count(group.shards, shard -> shard.pin == Pin.NONE && member.intended.contains(shard));
+    }
+
+    private boolean isMember(NodeState node) {
+        return group.equals(node.group);
+    }
+
+    private static boolean canHold(NodeState node, ShardState shard) {
+        return !node.draining && (node.holds(shard) || (node.isPresent() && node.hasRoomFor(shard)));
+    }
+
+    private static int zoneMates(NodeState node, List<NodeState> others) {
+        return Group.count(others, other -> other.zone.equals(node.zone));
+    }
+}

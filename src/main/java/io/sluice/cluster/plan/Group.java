@@ -1,0 +1,113 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.Layout;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A writer, the nodes that hold its replicas, and the shards that live on them. */
+final class Group {
+    static final int SIZE = 4;
+
+    final int id;
+    final List<NodeState> members = new ArrayList<>();
+    final Set<ShardState> shards = new LinkedHashSet<>();
+    private final Map<String, Integer> shardsByIndex = new HashMap<>();
+
+    @Nullable
+    NodeState writer;
+    /** Whether its writer and its shards' goals need another look. */
+    boolean stale = true;
+
+    Group(int id) {
+        this.id = id;
+    }
+
+    void seat(NodeState node) {
+        if (node.group != null) node.group.unseat(node);
+        node.group = this;
+        members.add(node);
+        stale = true;
+    }
+
+    void unseat(NodeState node) {
+        members.remove(node);
+        node.group = null;
+        if (node.equals(writer)) writer = null;
+        stale = true;
+    }
+
+    void add(ShardState shard) {
+        shards.add(shard);
+        shardsByIndex.merge(shard.id.indexUuid(), 1, Integer::sum);
+        stale = true;
+    }
+
+    void remove(ShardState shard) {
+        shards.remove(shard);
+        shardsByIndex.computeIfPresent(shard.id.indexUuid(), (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    int siblingsOf(ShardState shard) {
+        return shardsByIndex.getOrDefault(shard.id.indexUuid(), 0);
+    }
+
+    int membersIn(String zone) {
+        return count(members, member -> member.zone.equals(zone));
+    }
+
+    /** While it is not, its copies stay where they are, because the missing member is expected back. */
+    boolean isCalm() {
+        return members.stream().allMatch(NodeState::isFit);
+    }
+
+    boolean hasRoomFor(ShardState shard) {
+        return writer == null || writer.hasRoomFor(shard);
+    }
+
+    /**
+     * Keeps the writer unless it is unfit, or another member already serves more of the shards than it even holds. So the
+     * shards go together to the node that can take them soonest, and a returning node does not take them back.
+     */
+    void electWriter() {
+        NodeState best = members.stream()
+                .filter(NodeState::isFit)
+                .min(Comparator.comparingInt((NodeState node) -> -servedBy(node))
+                        .thenComparing(node -> node.controller)
+                        .thenComparingInt(node -> -count(shards, node::stores))
+                        .thenComparing(node -> node.name))
+                .orElse(null);
+        NodeState current = writer;
+        boolean placed = shards.stream().anyMatch(shard -> !shard.goal().isEmpty());
+        boolean keep = placed
+                && current != null
+                && best != null
+                && current.isFit()
+                && servedBy(best) <= count(shards, shard -> follows(shard, current) && current.holds(shard));
+        if (!keep) writer = best;
+    }
+
+    static <T> int count(Collection<T> values, Predicate<T> test) {
+        int count = 0;
+        for (T value : values) {
+            if (test.test(value)) count++;
+        }
+        return count;
+    }
+
+    private int servedBy(NodeState node) {
+        return count(shards, shard -> follows(shard, node) && node.serves(shard));
+    }
+
+    /** Whether the shard would go to that node if it were the writer. */
+    private static boolean follows(ShardState shard, NodeState node) {
+        return shard.pin == Layout.Pin.NONE && !shard.shuns(node);
+    }
+}

@@ -1,0 +1,117 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
+import java.util.Comparator;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides each shard's next order: a failover, a repeat, or a hand-over toward its goal. */
+final class PrimarySteps {
+    /** A report this soon after an order may still be about the one before. */
+    private static final long REPORT_SETTLES_MILLIS = 500;
+
+    private static final long RETRY_FAILED_MILLIS = 2_000;
+    private static final long RELEASE_WAIT_MILLIS = 10_000;
+
+    private PrimarySteps() {}
+
+    static void advance(ShardState shard, long nowMillis) {
+        NodeState primary = shard.primary;
+        if (primary == null || !primary.alive) {
+            order(shard, nowMillis < shard.retryAtMillis ? null : successor(shard), nowMillis);
+        } else if (shard.isIn(PrimaryState.FAILED)) {
+            if (nowMillis - shard.orderedAtMillis >= REPORT_SETTLES_MILLIS) replaceFailed(shard, primary, nowMillis);
+        } else if (primary.troubled
+                && Optional.ofNullable(successor(shard))
+                        .filter(NodeState::isFit)
+                        .isPresent()) {
+            order(shard, successor(shard), nowMillis);
+        } else if (shard.isIn(PrimaryState.ACTIVE)) {
+            shard.releasing = null;
+            handOverIfDue(shard, primary, nowMillis);
+        } else {
+            helpAlong(shard, primary, nowMillis);
+        }
+    }
+
+    private static void replaceFailed(ShardState shard, NodeState failed, long nowMillis) {
+        if (!shard.shuns(failed)) {
+            // The goal comes first: it may name a node that has no copy yet.
+            shard.shun(failed, nowMillis);
+            return;
+        }
+        NodeState next = successor(shard);
+        if (next == null || shard.shuns(next)) {
+            shard.retryAtMillis = nowMillis + RETRY_FAILED_MILLIS;
+            order(shard, null, nowMillis);
+        } else {
+            order(shard, next, nowMillis);
+        }
+    }
+
+    private static void handOverIfDue(ShardState shard, NodeState primary, long nowMillis) {
+        if (shard.isMeantToLead(primary)) return;
+        // A node that is leaving cannot wait for the best successor to load.
+        NodeState next = shard.involved().stream()
+                .filter(node -> node.isPresent() && node.serves(shard) && !node.equals(primary))
+                .filter(node -> shard.isMeantToLead(node) || (primary.leaving && node.isFit()))
+                .findFirst()
+                .orElse(null);
+        if (next == null) return;
+        order(shard, next, nowMillis);
+        shard.handOver = true;
+        shard.releasing = primary;
+    }
+
+    /** The primary is taking over, waits for a release, or has found that its order is out of date. */
+    private static void helpAlong(ShardState shard, NodeState primary, long nowMillis) {
+        PrimaryStatus status = shard.statusOn(primary);
+        NodeState owner = otherOwner(shard, primary);
+        if (status != null && status.state() == PrimaryState.ORDER_VOID && status.term() > shard.replacesTerm) {
+            order(shard, primary, nowMillis);
+            shard.handOver = owner != null;
+            shard.releasing = owner;
+            return;
+        }
+        if (!shard.handOver) return;
+        if (shard.releasing == null) shard.releasing = owner;
+        NodeState releasing = shard.releasing;
+        boolean gone = releasing != null && (!releasing.alive || releasing.troubled);
+        if (gone || nowMillis - shard.orderedAtMillis >= RELEASE_WAIT_MILLIS) {
+            shard.handOver = false;
+            shard.releasing = null;
+        }
+    }
+
+    /** A reachable node that still holds the shard in its newest term, and so will release it. */
+    private static @Nullable NodeState otherOwner(ShardState shard, NodeState primary) {
+        for (NodeState node : shard.replicas) {
+            PrimaryStatus status = shard.statusOn(node);
+            if (status == null || node.equals(primary) || node.troubled || status.term() < shard.highestTerm) continue;
+            if (status.state() == PrimaryState.ACTIVE || status.state() == PrimaryState.RELEASING) return node;
+        }
+        return null;
+    }
+
+    private static @Nullable NodeState successor(ShardState shard) {
+        return shard.involved().stream()
+                .filter(NodeState::isPresent)
+                .min(Comparator.comparing((NodeState node) -> node.troubled)
+                        .thenComparing(shard::shuns)
+                        .thenComparing(node -> !node.serves(shard))
+                        .thenComparing(node -> !node.isFit())
+                        .thenComparing(node -> !node.holds(shard))
+                        .thenComparing(node -> !shard.isMeantToLead(node))
+                        .thenComparing(node -> node.controller))
+                .orElse(null);
+    }
+
+    private static void order(ShardState shard, @Nullable NodeState node, long nowMillis) {
+        shard.setPrimary(node);
+        shard.replacesTerm = shard.highestTerm;
+        shard.handOver = false;
+        shard.releasing = null;
+        shard.orderedAtMillis = nowMillis;
+    }
+}

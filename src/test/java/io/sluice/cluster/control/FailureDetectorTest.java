@@ -1,0 +1,66 @@
+package io.sluice.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FailureDetectorTest {
+    private static final Set<String> NODES = Set.of("self", "a", "b", "c", "d");
+
+    private final FailureDetector detector = new FailureDetector();
+
+    @BeforeEach
+    void watch() {
+        NODES.forEach(node -> detector.watch(node, true, 0));
+    }
+
+    @Test
+    void aRefusingNodeIsGoneAsSoonAsOthersHaveAnswered() {
+        detector.onRefusal("a", 100);
+        detector.onRefusal("a", 101);
+        assertThat(detector.convict(NODES, 101)).isEmpty();
+        answer(102, "self", "b");
+        assertThat(detector.convict(NODES, 103)).containsExactly("a");
+    }
+
+    @Test
+    void oneClosedConnectionConvictsNobody() {
+        detector.onRefusal("a", 100);
+        answer(102, "self", "b", "c", "d");
+        assertThat(detector.convict(NODES, 103)).isEmpty();
+    }
+
+    @Test
+    void aSilentNodeIsGoneAfterThreeSeconds() {
+        answer(2_900, "self", "b", "c", "d");
+        assertThat(detector.convict(null, 2_999)).isEmpty();
+        assertThat(detector.convict(null, 3_000)).containsExactly("a");
+    }
+
+    @Test
+    void aControllerThatHearsNobodyDoubtsItselfUnlessTheCoordinatorAgrees() {
+        answer(6_000, "self");
+        assertThat(detector.convict(NODES, 6_000)).isEmpty();
+        assertThat(detector.hearsMajority(6_000)).isFalse();
+        assertThat(detector.isCutOff(6_000)).isTrue();
+        assertThat(detector.convict(Set.of("self"), 6_000)).containsExactly("a", "b", "c", "d");
+        assertThat(detector.isCutOff(6_000)).isFalse();
+    }
+
+    @Test
+    void theControllersOwnPauseIsNobodysSilence() {
+        AtomicLong nanos = new AtomicLong();
+        ControllerClock clock = new ControllerClock(nanos::get);
+        nanos.addAndGet(TimeUnit.SECONDS.toNanos(60));
+        answer(clock.nowMillis(), "self", "b", "c", "d");
+        assertThat(detector.convict(NODES, clock.nowMillis())).isEmpty();
+    }
+
+    private void answer(long atMillis, String... nodes) {
+        for (String node : nodes) detector.onAnswer(node, atMillis, atMillis);
+    }
+}

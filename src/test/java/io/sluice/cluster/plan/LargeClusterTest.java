@@ -1,0 +1,89 @@
+package io.sluice.cluster.plan;
+
+import static io.sluice.cluster.plan.PlannedCluster.name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Groups stay whole at Larkspur's size and beyond. It prints what each event cost the planner. */
+class LargeClusterTest {
+    @ParameterizedTest
+    @CsvSource({"300,400", "1000,4000"})
+    void groupsStayWhole(int nodes, int shards) {
+        var cluster = new PlannedCluster(nodes, 3);
+        measure(cluster, "cold start", 1, () -> cluster.index("catalog", shards, 3));
+        assertWhole(cluster, nodes / 4);
+        assertThat(cluster.copySets())
+                .allMatch(set -> set.stream()
+                                .map(node -> cluster.layout().nodes().get(node).zone())
+                                .distinct()
+                                .count()
+                        == 3);
+        measure(cluster, "idle plan", 200, () -> cluster.run(Duration.ofSeconds(20)));
+
+        measure(cluster, "failover and return", 10, () -> {
+            for (String writer : cluster.writers().stream().limit(10).toList()) {
+                cluster.kill(writer);
+                cluster.settle().start(writer);
+                cluster.settle();
+            }
+        });
+        assertWhole(cluster, nodes / 4);
+
+        measure(cluster, "rolling restart, for each node", nodes, () -> {
+            int seals = cluster.bucket.seals;
+            for (int i = 0; i < nodes; i++) {
+                cluster.terminate(name(i));
+                cluster.start(name(i));
+                cluster.step();
+            }
+            assertThat(cluster.settle().bucket.seals).isEqualTo(seals);
+        });
+        assertWhole(cluster, nodes / 4);
+
+        List<String> zone = IntStream.range(0, nodes)
+                .filter(i -> i % 3 == 1)
+                .mapToObj(PlannedCluster::name)
+                .toList();
+        measure(cluster, "zone lost", 1, () -> {
+            zone.forEach(cluster::kill);
+            cluster.settle();
+        });
+        assertThat(cluster.writers()).hasSize(nodes / 4).doesNotContainAnyElementsOf(zone);
+        zone.forEach(cluster::start);
+        assertWhole(cluster.settle(), nodes / 4);
+        assertThat(cluster.bucket.downloads).isEqualTo(shards * 4);
+
+        measure(cluster, "zone lost for good, with 62 s of plans", 1, () -> {
+            zone.forEach(cluster::kill);
+            cluster.run(Duration.ofSeconds(62));
+            cluster.settle().assertHealthy();
+        });
+        assertThat(cluster.writers()).hasSize(Math.ceilDiv(nodes - zone.size(), 4));
+        assertThat(cluster.copySets()).hasSameSizeAs(cluster.writers());
+    }
+
+    private static void assertWhole(PlannedCluster cluster, int groups) {
+        cluster.assertHealthy();
+        assertThat(cluster.writers()).hasSize(groups);
+        assertThat(cluster.copySets()).hasSize(groups);
+    }
+
+    private static void measure(PlannedCluster cluster, String event, int times, Runnable work) {
+        long nanos = cluster.planningNanos;
+        long bytes = cluster.deltaBytes;
+        int downloads = cluster.bucket.downloads;
+        work.run();
+        System.out.printf(
+                "%4d nodes, %-40s %9.2f ms planning, %7d bytes to each node, %5d copies loaded%n",
+                cluster.disks.size(),
+                event + ":",
+                (cluster.planningNanos - nanos) / 1e6 / times,
+                (cluster.deltaBytes - bytes) / times,
+                cluster.bucket.downloads - downloads);
+    }
+}
