@@ -74,7 +74,9 @@ class Engine:
         self.seconds += time.perf_counter() - started
         if response.getheader("Content-Encoding") == "gzip":
             answer = gzip.decompress(answer)
-        if response.status >= 300 or re.search(rb'"error":|"found":false|"failed":[1-9]', answer):
+        if response.status >= 300 or re.search(
+            rb'"error":|"found":false|"failed":[1-9]', answer
+        ):
             raise SystemExit(f"{method} {path}: {response.status} {answer[:500]}")
         return json.loads(answer)
 
@@ -86,7 +88,11 @@ class Engine:
 
     def create(self, index, shards):
         settings = {"number_of_shards": shards, "number_of_replicas": 1}
-        self.call("PUT", f"/{index}", {"settings": settings, "mappings": {"properties": PROPERTIES}})
+        self.call(
+            "PUT",
+            f"/{index}",
+            {"settings": settings, "mappings": {"properties": PROPERTIES}},
+        )
         self.call("GET", f"/_cluster/health/{index}?wait_for_status=green&timeout=2m")
 
 
@@ -100,11 +106,18 @@ def search(index, body):
 
 
 def collapse(turn):
-    return {"query": most(turn), "collapse": {"field": "product"}, "sort": [{"price": "desc"}]}
+    return {
+        "query": most(turn),
+        "collapse": {"field": "product"},
+        "sort": [{"price": "desc"}],
+    }
 
 
 def facets(turn):
-    colours = {"terms": {"field": "colour"}, "aggs": {"price": {"stats": {"field": "price"}}}}
+    colours = {
+        "terms": {"field": "colour"},
+        "aggs": {"price": {"stats": {"field": "price"}}},
+    }
     brands = {"terms": {"field": "brand"}, "aggs": {"colours": colours}}
     return {"size": 0, "query": most(turn), "aggs": {"brands": brands}}
 
@@ -112,26 +125,43 @@ def facets(turn):
 def boosted(turn):
     sales = {"field_value_factor": {"field": "sales", "modifier": "log1p"}}
     colour = {"filter": {"term": {"colour": "colour-1"}}, "weight": 2}
-    return {"query": {"function_score": {"query": most(turn), "functions": [sales, colour]}}}
+    return {
+        "query": {"function_score": {"query": most(turn), "functions": [sales, colour]}}
+    }
 
 
 def fuzzy(turn):
-    return {"query": {"match": {"title": {"query": text(turn, 3), "fuzziness": "AUTO"}}}}
+    return {
+        "query": {"match": {"title": {"query": text(turn, 3), "fuzziness": "AUTO"}}}
+    }
 
 
 def multi_search(count):
     def run(engine, turn):
-        pairs = (({}, {"query": {"match": {"title": text(turn * 1000 + n, 2)}}}) for n in range(count))
-        engine.call("POST", f"/{LARGE}/_msearch", lines(itertools.chain.from_iterable(pairs)))
+        pairs = (
+            ({}, {"query": {"match": {"title": text(turn * 1000 + n, 2)}}})
+            for n in range(count)
+        )
+        engine.call(
+            "POST", f"/{LARGE}/_msearch", lines(itertools.chain.from_iterable(pairs))
+        )
 
     return run
 
 
 def scroll(index, size):
     def run(engine, turn):
-        page = engine.call("POST", f"/{index}/_search?scroll=1m", {"size": size, "query": most(turn), "sort": ["_doc"]})
+        page = engine.call(
+            "POST",
+            f"/{index}/_search?scroll=1m",
+            {"size": size, "query": most(turn), "sort": ["_doc"]},
+        )
         for _ in range(9):
-            page = engine.call("POST", "/_search/scroll", {"scroll": "1m", "scroll_id": page["_scroll_id"]})
+            page = engine.call(
+                "POST",
+                "/_search/scroll",
+                {"scroll": "1m", "scroll_id": page["_scroll_id"]},
+            )
         engine.call("DELETE", "/_search/scroll", {"scroll_id": [page["_scroll_id"]]})
 
     return run
@@ -139,10 +169,19 @@ def scroll(index, size):
 
 def point_in_time(index, size):
     def run(engine, turn):
-        pit = engine.call("POST", f"/{index}/_search/point_in_time?keep_alive=1m")["pit_id"]
-        body = {"size": size, "query": most(turn), "sort": ["price"], "pit": {"id": pit}}
+        pit = engine.call("POST", f"/{index}/_search/point_in_time?keep_alive=1m")[
+            "pit_id"
+        ]
+        body = {
+            "size": size,
+            "query": most(turn),
+            "sort": ["price"],
+            "pit": {"id": pit},
+        }
         for _ in range(5):
-            body["search_after"] = engine.call("POST", "/_search", body)["hits"]["hits"][-1]["sort"]
+            body["search_after"] = engine.call("POST", "/_search", body)["hits"][
+                "hits"
+            ][-1]["sort"]
         engine.call("DELETE", "/_search/point_in_time", {"pit_id": [pit]})
 
     return run
@@ -168,7 +207,11 @@ def on_new_index(shards, fields):
         with engine.untimed() if fields else contextlib.nullcontext():
             engine.create(index, shards)
         if fields:
-            engine.call("PUT", f"/{index}/_mapping", {"properties": {f"f{n}": KEYWORD for n in range(fields)}})
+            engine.call(
+                "PUT",
+                f"/{index}/_mapping",
+                {"properties": {f"f{n}": KEYWORD for n in range(fields)}},
+            )
         with engine.untimed():
             engine.call("DELETE", f"/{index}")
 
@@ -184,19 +227,34 @@ def on_both(family, case):
 
 
 def words_to_analyze(words):
-    return one("POST", "/_analyze", lambda turn: {"analyzer": "english", "text": text(turn, words)})
+    return one(
+        "POST",
+        "/_analyze",
+        lambda turn: {"analyzer": "english", "text": text(turn, words)},
+    )
 
 
 def ids(count):
-    return one("POST", f"/{LARGE}/_mget", lambda turn: {"ids": [str((turn + 97 * n) % 100_000) for n in range(count)]})
+    return one(
+        "POST",
+        f"/{LARGE}/_mget",
+        lambda turn: {"ids": [str((turn + 97 * n) % 100_000) for n in range(count)]},
+    )
 
 
 def hits(size):
-    return one("POST", f"/{LARGE}/_search", lambda turn: {"size": size, "query": most(turn)}, zipped=True)
+    return one(
+        "POST",
+        f"/{LARGE}/_search",
+        lambda turn: {"size": size, "query": most(turn)},
+        zipped=True,
+    )
 
 
 def new_price(name):
-    return one("POST", f"/{SCRATCH}/_update/{name}", lambda turn: {"doc": {"price": turn}})
+    return one(
+        "POST", f"/{SCRATCH}/_update/{name}", lambda turn: {"doc": {"price": turn}}
+    )
 
 
 # Reads come first, so that no merge of the writes runs beside them.
@@ -205,7 +263,12 @@ CASES = [
     ("get", "200 KB", one("GET", f"/{SCRATCH}/_doc/long")),
     ("mget", "10 ids", ids(10)),
     ("mget", "1,000 ids", ids(1000)),
-    *on_both("count", lambda index: one("POST", f"/{index}/_count", lambda turn: {"query": most(turn)})),
+    *on_both(
+        "count",
+        lambda index: one(
+            "POST", f"/{index}/_count", lambda turn: {"query": most(turn)}
+        ),
+    ),
     ("msearch", "2 searches", multi_search(2)),
     ("msearch", "100 searches", multi_search(100)),
     *on_both("collapse", lambda index: search(index, collapse)),
@@ -223,11 +286,23 @@ CASES = [
     ("gzip", "10 hits", hits(10)),
     ("gzip", "5,000 hits", hits(5000)),
     ("single write", "0.4 KB", one("PUT", f"/{SCRATCH}/_doc/short", item)),
-    ("single write", "200 KB", one("PUT", f"/{SCRATCH}/_doc/long", lambda turn: item(turn, 25_000))),
+    (
+        "single write",
+        "200 KB",
+        one("PUT", f"/{SCRATCH}/_doc/long", lambda turn: item(turn, 25_000)),
+    ),
     ("update", "0.4 KB", new_price("short")),
     ("update", "200 KB", new_price("long")),
-    ("bulk", "10 items", one("POST", f"/{SCRATCH}/_bulk", lambda turn: bulk(turn * 10, 10))),
-    ("bulk", "5,000 items", one("POST", f"/{SCRATCH}/_bulk", lambda turn: bulk(turn * 5000, 5000))),
+    (
+        "bulk",
+        "10 items",
+        one("POST", f"/{SCRATCH}/_bulk", lambda turn: bulk(turn * 10, 10)),
+    ),
+    (
+        "bulk",
+        "5,000 items",
+        one("POST", f"/{SCRATCH}/_bulk", lambda turn: bulk(turn * 5000, 5000)),
+    ),
     ("alias swap", "1 alias", swap(1)),
     ("alias swap", "200 aliases", swap(200)),
     ("put mapping", "1 field", on_new_index(1, 1)),
@@ -251,7 +326,10 @@ def load(engines):
         engine.call("PUT", f"/{SCRATCH}/_doc/long", item(1, 25_000))
         engine.call("POST", "/timed-*/_refresh")
         for copies in ("_primary", "_replica"):
-            while engine.call("GET", f"/{LARGE}/_count?preference={copies}")["count"] < SIZES[LARGE][0]:
+            while (
+                engine.call("GET", f"/{LARGE}/_count?preference={copies}")["count"]
+                < SIZES[LARGE][0]
+            ):
                 time.sleep(1)
 
 
@@ -273,16 +351,25 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("sluice", help="a node's URL")
     parser.add_argument("opensearch", help="a node's URL")
-    parser.add_argument("--seconds", type=float, default=4, help="for each row (default 4)")
-    parser.add_argument("--only", default="", help="a regular expression that picks families")
+    parser.add_argument(
+        "--seconds", type=float, default=4, help="for each row (default 4)"
+    )
+    parser.add_argument(
+        "--only", default="", help="a regular expression that picks families"
+    )
     options = parser.parse_args()
     engines = [Engine(options.sluice), Engine(options.opensearch)]
     load(engines)
-    print("| Family | Input | Sluice, ms | OpenSearch, ms | Ratio | Turns |\n|---|---|--:|--:|--:|--:|")
+    print(
+        "| Family | Input | Sluice, ms | OpenSearch, ms | Ratio | Turns |\n|---|---|--:|--:|--:|--:|"
+    )
     for family, size, case in CASES:
         if re.search(options.only, family):
             (ours, theirs), turns = measure(engines, case, options.seconds)
-            print(f"| {family} | {size} | {ours:.1f} | {theirs:.1f} | {ours / theirs:.2f} | {turns} |", flush=True)
+            print(
+                f"| {family} | {size} | {ours:.1f} | {theirs:.1f} | {ours / theirs:.2f} | {turns} |",
+                flush=True,
+            )
     for engine in engines:
         engine.call("DELETE", "/" + ",".join(SIZES))
 
