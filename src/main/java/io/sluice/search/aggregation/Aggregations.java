@@ -177,6 +177,10 @@ public final class Aggregations {
     record Filler(Reader[] readers) {
         void collect(int doc, Bucket bucket) throws IOException {
             bucket.count++;
+            collectChildren(doc, bucket);
+        }
+
+        void collectChildren(int doc, Bucket bucket) throws IOException {
             for (int i = 0; i < readers.length; i++) readers[i].collect(doc, bucket.tallies[i]);
         }
     }

@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  * The {@code order} of keyed buckets. Ties go to the lower key.
  *
  * @param leader what decides first
+ * @param usesChildren whether a sub-aggregation has a say
  */
-record BucketOrder(Comparator<Map.Entry<Object, Bucket>> comparator, Leader leader) {
+record BucketOrder(Comparator<Map.Entry<Object, Bucket>> comparator, Leader leader, boolean usesChildren) {
+    BucketOrder(Comparator<Map.Entry<Object, Bucket>> comparator, Leader leader) {
+        this(comparator, leader, false);
+    }
+
     enum Leader {
         MOST_DOCUMENTS,
         KEY,
@@ -40,7 +45,10 @@ record BucketOrder(Comparator<Map.Entry<Object, Bucket>> comparator, Leader lead
         BucketOrder parsed = criteria.isEmpty() ? fallback : BY_KEY;
         for (JsonNode criterion : criteria.reversed()) {
             BucketOrder first = criterion(criterion, children);
-            parsed = new BucketOrder(first.comparator.thenComparing(parsed.comparator), first.leader);
+            parsed = new BucketOrder(
+                    first.comparator.thenComparing(parsed.comparator),
+                    first.leader,
+                    first.usesChildren || parsed.usesChildren);
         }
         return parsed;
     }
@@ -70,7 +78,7 @@ record BucketOrder(Comparator<Map.Entry<Object, Bucket>> comparator, Leader lead
         // Negating leaves NaN, the value of a bucket that has none, last in both directions.
         double sign = descending ? -1 : 1;
         return new BucketOrder(
-                Comparator.comparingDouble(entry -> sign * metric.applyAsDouble(entry.getValue())), Leader.OTHER);
+                Comparator.comparingDouble(entry -> sign * metric.applyAsDouble(entry.getValue())), Leader.OTHER, true);
     }
 
     /** The first buckets in this order, among those with enough documents. */

@@ -11,6 +11,7 @@ import org.apache.lucene.search.Query;
  * One shard as aggregations see it.
  *
  * @param queries compiles a filter for this shard's index
+ * @param pulse throws if the search is to stop
  */
 public record Scope(
         String indexName,
@@ -19,4 +20,5 @@ public record Scope(
         Function<JsonNode, Query> queries,
         LongSupplier nowMillis,
         SegmentTerms terms,
-        Workspace workspace) {}
+        Workspace workspace,
+        Runnable pulse) {}

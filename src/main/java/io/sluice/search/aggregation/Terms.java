@@ -9,11 +9,13 @@ import io.sluice.mapping.ValueFormat;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +75,24 @@ final class Terms implements Aggregation {
         Aggregations.Bound bound = children.bind(scope);
         if (minCount == 0) noteEveryKey(scope, column, wanted);
         return segment -> column instanceof KeywordColumn keywords
-                ? new ByOrdinal(keywords.open(segment), wanted, bound.open(segment))
+                ? byOrdinal(keywords, wanted, bound, segment, scope)
                 : byKey(column.open(segment), wanted, bound.open(segment));
+    }
+
+    private Reader byOrdinal(
+            KeywordColumn keywords,
+            Predicate<Object> wanted,
+            Aggregations.Bound bound,
+            LeafReaderContext segment,
+            Scope scope)
+            throws IOException {
+        KeywordColumn.Ordinals ordinals = keywords.open(segment);
+        boolean mostAreDropped = !children.isEmpty() && !order.usesChildren() && ordinals.size() / 2 > nodeSize;
+        return new ByOrdinal(
+                ordinals,
+                wanted,
+                bound.open(segment),
+                mostAreDropped ? table -> new Postponed(keywords, bound, segment, table, scope) : null);
     }
 
     private void noteEveryKey(Scope scope, Column column, Predicate<Object> wanted) throws IOException {
@@ -102,14 +120,24 @@ final class Terms implements Aggregation {
     private static final class ByOrdinal implements Reader {
         private static final int ORDINALS_PER_MATCH = 32;
 
+        /** Fewer do not repay opening the segment's values a second time. */
+        private static final int MATCHES_BEFORE_POSTPONING = 128;
+
         private final KeywordColumn.Ordinals ordinals;
         private final Predicate<Object> wanted;
         private final Aggregations.Filler filler;
         private @Nullable Bucket[] table = {};
         private @Nullable Tally tableOwner;
         private int matches;
+        private final @Nullable Function<@Nullable Bucket[], Postponed> postponer;
+        private @Nullable Postponed postponed;
 
-        ByOrdinal(KeywordColumn.Ordinals ordinals, Predicate<Object> wanted, Aggregations.Filler filler) {
+        ByOrdinal(
+                KeywordColumn.Ordinals ordinals,
+                Predicate<Object> wanted,
+                Aggregations.Filler filler,
+                @Nullable Function<@Nullable Bucket[], Postponed> postponer) {
+            this.postponer = postponer;
             this.ordinals = ordinals;
             this.wanted = wanted;
             this.filler = filler;
@@ -118,10 +146,17 @@ final class Terms implements Aggregation {
         @Override
         @SuppressWarnings("ReferenceEquality")
         public void collect(int doc, Tally tally) throws IOException {
-            if (tableOwner == null && ++matches > ordinals.size() / ORDINALS_PER_MATCH) {
+            matches++;
+            if (tableOwner == null && matches > ordinals.size() / ORDINALS_PER_MATCH) {
                 tableOwner = tally;
                 table = new Bucket[ordinals.size()];
             }
+            if (postponer != null && postponed == null && tally == tableOwner && matches > MATCHES_BEFORE_POSTPONING) {
+                postponed = postponer.apply(table);
+                ((Counts) tally).postponed.add(postponed);
+            }
+            Postponed later = tally == tableOwner ? postponed : null;
+            if (later != null) later.add(doc);
             for (int left = ordinals.advance(doc); left > 0; left--) {
                 int ordinal = ordinals.next();
                 Bucket bucket = tally == tableOwner ? table[ordinal] : null;
@@ -130,7 +165,8 @@ final class Terms implements Aggregation {
                     if (bucket == null) continue;
                     if (tally == tableOwner) table[ordinal] = bucket;
                 }
-                filler.collect(doc, bucket);
+                if (later == null) filler.collect(doc, bucket);
+                else bucket.count++;
             }
         }
     }
@@ -142,6 +178,7 @@ final class Terms implements Aggregation {
         /** For each key, the share of {@link #error} that comes from nodes that did report it. */
         private final Map<Object, Long> errorRuledOut = new HashMap<>();
 
+        private final List<Postponed> postponed = new ArrayList<>(0);
         private long unreported;
 
         /** The most documents that a key can have on the nodes that left it out. */
@@ -176,6 +213,8 @@ final class Terms implements Aggregation {
             if (minCount == 0) workspace.knownKeys(Terms.this).forEach(this::bucket);
             int leastCount = whole ? minCount : nodeMinCount;
             List<Map.Entry<Object, Bucket>> top = order.top(buckets, whole ? size : nodeSize, leastCount);
+            Postponed.replay(postponed, top);
+            postponed.clear();
             out.number(documentsOutside(top, leastCount));
             out.number(
                     whole || buckets.size() <= nodeSize || top.isEmpty()

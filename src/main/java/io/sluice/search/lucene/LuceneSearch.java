@@ -143,8 +143,15 @@ public final class LuceneSearch {
             Bucket root = aggregations.newBucket(workspace);
             for (Part part : byRank.values()) {
                 Plan plan = part.plan;
-                Scope scope =
-                        new Scope(plan.indexName, plan.schema, part.scanner, plan::filter, plan::now, terms, workspace);
+                Scope scope = new Scope(
+                        plan.indexName,
+                        plan.schema,
+                        part.scanner,
+                        plan::filter,
+                        plan::now,
+                        terms,
+                        workspace,
+                        pulse::beat);
                 long before = root.count();
                 part.scanner.scan(plan.query, aggregations.collector(scope, root, false));
                 aggregated += root.count() - before;
