@@ -7,6 +7,7 @@ import io.sluice.common.Wildcards;
 import io.sluice.mapping.analysis.Analyzers;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -99,6 +100,21 @@ public final class Schema {
     /** For an index writer that takes only documents parsed with this schema. */
     public Analyzer indexAnalyzer() {
         return indexAnalyzer(() -> this);
+    }
+
+    /** Makes the terms that indexing makes, with their places in the text. The caller closes it. */
+    public Analyzer offsetAnalyzer() {
+        return new DelegatingAnalyzerWrapper(Analyzer.PER_FIELD_REUSE_STRATEGY) {
+            @Override
+            protected Analyzer getWrappedAnalyzer(String field) {
+                return switch (fields.get(field)) {
+                    case MappedText text -> text.analyzer();
+                    case MappedKeyword keyword ->
+                        Objects.requireNonNullElse(keyword.searchAnalyzer(false), Analyzers.KEYWORD);
+                    case null, default -> Analyzers.KEYWORD;
+                };
+            }
+        };
     }
 
     static Analyzer indexAnalyzer(Supplier<Schema> latest) {

@@ -1,6 +1,7 @@
 package io.sluice.query;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -8,11 +9,17 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
+import org.apache.lucene.queries.spans.SpanNearQuery;
+import org.apache.lucene.queries.spans.SpanOrQuery;
+import org.apache.lucene.queries.spans.SpanQuery;
+import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.SynonymQuery;
@@ -86,6 +93,25 @@ final class PhrasePrefixQuery extends Query {
             if (expansions.size() > maxExpansions) expansions.pollLast();
             term = terms.next();
         }
+    }
+
+    /** The same phrase with every term that starts with its last word, which needs no index to build. */
+    Query unexpanded() {
+        Term[][] words = phrase.getTermArrays();
+        int[] positions = phrase.getPositions();
+        if (words.length == 1)
+            return Queries.any(
+                    Arrays.stream(words[0]).<Query>map(PrefixQuery::new).toList());
+        var near = new SpanNearQuery.Builder(words[0][0].field(), true).setSlop(phrase.getSlop());
+        for (int i = 0; i < words.length; i++) {
+            if (i > 0 && positions[i] - positions[i - 1] > 1) near.addGap(positions[i] - positions[i - 1] - 1);
+            boolean last = i == words.length - 1;
+            near.addClause(new SpanOrQuery(Arrays.stream(words[i])
+                    .map(term ->
+                            last ? new SpanMultiTermQueryWrapper<>(new PrefixQuery(term)) : new SpanTermQuery(term))
+                    .toArray(SpanQuery[]::new)));
+        }
+        return near.build();
     }
 
     @Override

@@ -103,11 +103,11 @@ public final class LuceneSearch {
             this.scanner = scanner;
         }
 
-        Hit fetch(Hit hit) throws IOException {
+        Hit fetch(Hit hit, Pulse pulse) throws IOException {
             if (documents == null) documents = new StoredDocuments(scanner.getIndexReader());
             Explanation explanation =
                     plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
-            return hit.withJson(plan.renderer.render(hit, scanner.getIndexReader(), documents, explanation));
+            return hit.withJson(plan.renderer.render(hit, scanner.getIndexReader(), documents, explanation, pulse));
         }
     }
 
@@ -196,7 +196,7 @@ public final class LuceneSearch {
                 pulse.beat();
                 fetched.set(
                         i,
-                        Objects.requireNonNull(byRank.get(hits.get(i).rank())).fetch(hits.get(i)));
+                        Objects.requireNonNull(byRank.get(hits.get(i).rank())).fetch(hits.get(i), pulse));
                 bytes += fetched.get(i).json().length;
                 // One hit is always allowed, so that any document can be read.
                 if (i > from) memory.requireRoomForAnswer(bytes);

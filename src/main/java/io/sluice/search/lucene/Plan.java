@@ -60,7 +60,7 @@ final class Plan {
                 .map(key -> SortColumn.of(key, schema, this::now))
                 .toList();
         this.collapse = request.collapse() == null ? null : collapseField(request.collapse(), schema);
-        this.renderer = new HitRenderer(index.name(), request, schema, collapse);
+        this.renderer = new HitRenderer(index.name(), request, schema, collapse, this::compile);
     }
 
     private static boolean needsScores(SearchRequest request) {

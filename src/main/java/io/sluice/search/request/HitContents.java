@@ -21,7 +21,8 @@ public record HitContents(
         boolean explain,
         List<FieldPattern> storedFields,
         List<FieldPattern> docValueFields,
-        List<FieldPattern> sourceFields) {
+        List<FieldPattern> sourceFields,
+        List<Highlight> highlights) {
     private static final int MAX_PATTERNS = 100;
 
     /** A field name, which may have wildcards, and the format for its numbers or dates. */
@@ -56,7 +57,8 @@ public record HitContents(
                 body.flag("explain", false),
                 storedFields,
                 patterns("docvalue_fields", body.get("docvalue_fields")),
-                sourceFields);
+                sourceFields,
+                Highlight.parseAll(body.get("highlight")));
     }
 
     private static boolean names(List<FieldPattern> patterns, String name) {

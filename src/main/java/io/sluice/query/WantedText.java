@@ -1,0 +1,55 @@
+package io.sluice.query;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.queries.spans.SpanQuery;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+
+/** The words, phrases and patterns that a query looks for, in query types that Lucene's highlighter knows. */
+public final class WantedText extends QueryVisitor {
+    private final Set<Query> parts = new LinkedHashSet<>();
+
+    private WantedText() {}
+
+    /** Matches any of them. */
+    public static Query of(Query query) {
+        WantedText wanted = new WantedText();
+        query.visit(wanted);
+        return new DisjunctionMaxQuery(wanted.parts, 0);
+    }
+
+    private static boolean isPhrase(Query query) {
+        return query instanceof PhraseQuery || query instanceof MultiPhraseQuery || query instanceof SpanQuery;
+    }
+
+    @Override
+    public QueryVisitor getSubVisitor(Occur occur, Query parent) {
+        if (isPhrase(parent)) parts.add(parent);
+        return occur == Occur.MUST_NOT || isPhrase(parent) ? EMPTY_VISITOR : this;
+    }
+
+    @Override
+    public void consumeTerms(Query query, Term... terms) {
+        if (isPhrase(query)) parts.add(query);
+        else for (Term term : terms) parts.add(new TermQuery(term));
+    }
+
+    @Override
+    public void consumeTermsMatching(Query query, String field, Supplier<ByteRunAutomaton> automaton) {
+        parts.add(query);
+    }
+
+    @Override
+    public void visitLeaf(Query query) {
+        if (query instanceof PhrasePrefixQuery phrase) parts.add(phrase.unexpanded());
+    }
+}

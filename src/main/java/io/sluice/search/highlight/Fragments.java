@@ -1,0 +1,134 @@
+package io.sluice.search.highlight;
+
+import io.sluice.search.request.Highlight;
+import java.text.BreakIterator;
+import java.text.StringCharacterIterator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
+import org.apache.lucene.search.uhighlight.Passage;
+import org.apache.lucene.search.uhighlight.PassageScorer;
+
+/**
+ * Chooses what to show of one field's text. A fragment is the sentence of a match, and as many of the next as fit the size. A longer
+ * sentence is cut between words. Used once.
+ */
+final class Fragments {
+    /** Lucene's highlighter takes this for the end of a value. */
+    static final char BETWEEN_VALUES = '\0';
+
+    private static final PassageScorer SCORER = new PassageScorer();
+
+    private final String text;
+    private final Highlight options;
+    private final boolean whole;
+    private final BreakIterator sentences = BreakIterator.getSentenceInstance(Locale.ROOT);
+    private final BreakIterator words = BreakIterator.getWordInstance(Locale.ROOT);
+    private final List<Passage> fragments = new ArrayList<>();
+
+    /** Where the sentences of the last fragment end. */
+    private int sentencesEnd;
+
+    /** With {@code whole}, values are not cut. */
+    Fragments(String text, Highlight options, boolean whole) {
+        this.text = text;
+        this.options = options;
+        this.whole = whole;
+    }
+
+    /** Each passage is a value with its matches. */
+    List<String> of(Passage[] values) {
+        if (values.length == 0) return opening();
+        for (Passage value : values) cut(value);
+        for (Passage fragment : fragments) fragment.setScore(SCORER.score(fragment, text.length()));
+        Stream<Passage> best = fragments.stream()
+                .sorted(Comparator.comparingDouble(Passage::getScore).reversed())
+                .limit(options.fragments() == 0 ? Long.MAX_VALUE : options.fragments());
+        return (options.bestFirst() ? best : best.sorted(Comparator.comparingInt(Passage::getStartOffset)))
+                .map(this::marked)
+                .toList();
+    }
+
+    private List<String> opening() {
+        if (options.noMatchSize() == 0) return List.of();
+        String first = Arrays.stream(text.split(String.valueOf(BETWEEN_VALUES), -1))
+                .filter(value -> !value.isEmpty())
+                .findFirst()
+                .orElse("");
+        words.setText(first);
+        int end = first.length() <= options.noMatchSize() ? first.length() : words.following(options.noMatchSize());
+        return first.isBlank()
+                ? List.of()
+                : List.of(encoded(first.substring(0, end)).trim());
+    }
+
+    private void cut(Passage value) {
+        int from = value.getStartOffset();
+        int to = Math.min(value.getEndOffset(), text.length());
+        sentences.setText(new StringCharacterIterator(text, from, to, from));
+        words.setText(new StringCharacterIterator(text, from, to, from));
+        Passage fragment = null;
+        for (int i = 0; i < value.getNumMatches(); i++) {
+            int start = value.getMatchStarts()[i];
+            int end = Math.min(value.getMatchEnds()[i], to);
+            if (start >= end) continue;
+            if (fragment == null || start >= fragment.getEndOffset()) {
+                fragment = whole ? span(from, to) : around(start, to);
+                fragments.add(fragment);
+            }
+            fragment.setEndOffset(Math.max(fragment.getEndOffset(), end));
+            fragment.addMatch(start, end, value.getMatchTerms()[i], value.getMatchTermFreqsInDoc()[i]);
+        }
+    }
+
+    private Passage around(int match, int valueEnd) {
+        int size = options.fragmentSize();
+        int start = fragments.isEmpty() ? 0 : fragments.getLast().getEndOffset();
+        if (match >= sentencesEnd) {
+            start = Math.max(start, sentences.preceding(match + 1));
+            sentencesEnd = sentences.following(match);
+            while (sentencesEnd < valueEnd && sentences.following(sentencesEnd) - start <= size)
+                sentencesEnd = sentences.current();
+        }
+        if (size == 0 || sentencesEnd - start <= size) return span(start, sentencesEnd);
+        if (match + 1 - size > start) start = Math.max(start, words.preceding(match + 1 - size));
+        int end = Math.max(match + 1, start + size);
+        return span(start, end < sentencesEnd ? Math.min(sentencesEnd, words.following(end)) : sentencesEnd);
+    }
+
+    private static Passage span(int start, int end) {
+        Passage passage = new Passage();
+        passage.setStartOffset(start);
+        passage.setEndOffset(end);
+        return passage;
+    }
+
+    /** Matches that overlap, as n-grams do, share one pair of tags. */
+    private String marked(Passage fragment) {
+        StringBuilder out = new StringBuilder();
+        int done = fragment.getStartOffset();
+        int next = 0;
+        while (next < fragment.getNumMatches()) {
+            int start = Math.max(done, fragment.getMatchStarts()[next]);
+            int end = Math.max(start, fragment.getMatchEnds()[next++]);
+            while (next < fragment.getNumMatches() && fragment.getMatchStarts()[next] < end)
+                end = Math.max(end, fragment.getMatchEnds()[next++]);
+            out.append(encoded(text.substring(done, start)))
+                    .append(options.preTag())
+                    .append(encoded(text.substring(start, end)))
+                    .append(options.postTag());
+            done = end;
+        }
+        return out.append(encoded(text.substring(done, fragment.getEndOffset())))
+                .toString()
+                .trim();
+    }
+
+    private String encoded(String plain) {
+        return options.escapeHtml() ? SimpleHTMLEncoder.htmlEncode(plain) : plain;
+    }
+}
