@@ -198,11 +198,12 @@ final class Node {
         IndexResolver resolver = new IndexResolver(catalog);
         AdminEndpoints admin =
                 new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
+        DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, admin.indexCreator(), schemas);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters);
         return Stream.of(
                         admin.routes(),
-                        new DocumentEndpoints(writes, resolver, admin.indexCreator(), schemas).routes(),
-                        new SearchEndpoints(searches, resolver).routes())
+                        documents.routes(),
+                        new SearchEndpoints(searches, resolver, documents::source).routes())
                 .flatMap(List::stream)
                 .toList();
     }

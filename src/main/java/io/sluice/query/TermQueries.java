@@ -42,7 +42,9 @@ record TermQueries(QueryScope scope) {
                 .toList();
         if (names.size() != 1) throw options.error("must name exactly one field");
         String name = names.getFirst();
-        if (!body.get(name).isArray()) throw options.error("needs an array of values; a terms lookup is not supported");
+        if (!body.get(name).isArray())
+            throw options.error(
+                    "needs an array of values. Only a search may have a lookup in its place, with [index], [id] and [path]");
         return anyOf(name, options.texts(name));
     }
 

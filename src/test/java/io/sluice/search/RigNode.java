@@ -61,7 +61,12 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
         this.rig = rig;
         this.catalog = new LaggingCatalog(rig.catalog);
         this.service = new SearchService(this, this, this, catalog, new Schemas(catalog), meters);
-        this.routes = new SearchEndpoints(service, new IndexResolver(catalog)).routes();
+        this.routes = new SearchEndpoints(
+                        service,
+                        new IndexResolver(catalog),
+                        (_, _, _) -> CompletableFuture.failedFuture(
+                                new UnsupportedOperationException("the rig has no gets")))
+                .routes();
     }
 
     /** The parameters are written as in a URL, without escapes. Single quotes in the body stand for double ones. */

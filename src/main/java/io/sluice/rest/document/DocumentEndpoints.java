@@ -1,21 +1,29 @@
 package io.sluice.rest.document;
 
+import io.sluice.common.SluiceException;
 import io.sluice.mapping.Schemas;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
 import io.sluice.rest.Route;
 import io.sluice.security.Role;
+import io.sluice.write.Document;
 import io.sluice.write.WriteRouter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Every route of this package. */
 public final class DocumentEndpoints {
     private final List<Route> routes = new ArrayList<>();
+    private final Dispatcher dispatcher;
 
     public DocumentEndpoints(WriteRouter router, IndexResolver resolver, IndexCreator creator, Schemas schemas) {
-        Dispatcher dispatcher = new Dispatcher(router, resolver, creator, schemas);
+        dispatcher = new Dispatcher(router, resolver, creator, schemas);
         routes.addAll(new WriteEndpoints(dispatcher).routes());
         routes.addAll(new GetEndpoints(dispatcher).routes());
         routes.addAll(new PublishEndpoints(router, resolver).routes());
@@ -26,6 +34,17 @@ public final class DocumentEndpoints {
                 .body()
                 .to(request ->
                         new DeleteByQuery(router, request).start(resolver.resolve(IndexExpression.of(request)))));
+    }
+
+    /** See {@link io.sluice.rest.Sources}. */
+    public CompletableFuture<Optional<byte[]>> source(String index, String id, @Nullable String routing) {
+        GetRequest get = new GetRequest(new RestRequest("GET", Map.of("index", index, "id", id), new byte[0]));
+        get.routing = routing;
+        return dispatcher.get(List.of(get), false).thenApply(_ -> {
+            SluiceException error = get.error();
+            if (error != null) throw error;
+            return Optional.ofNullable(get.found()).map(Document::source);
+        });
     }
 
     public List<Route> routes() {

@@ -5,6 +5,7 @@ import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
+import io.sluice.rest.Sources;
 import io.sluice.search.SearchService;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.request.SearchBody;
@@ -18,8 +19,8 @@ public final class SearchEndpoints {
     private final Searches searches;
     private final FixedViewEndpoints fixedViews;
 
-    public SearchEndpoints(SearchService service, IndexResolver resolver) {
-        this.searches = new Searches(service, resolver);
+    public SearchEndpoints(SearchService service, IndexResolver resolver, Sources sources) {
+        this.searches = new Searches(service, resolver, sources);
         this.fixedViews = new FixedViewEndpoints(searches);
     }
 

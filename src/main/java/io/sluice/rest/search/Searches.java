@@ -3,13 +3,16 @@ package io.sluice.rest.search;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.common.Cancellable;
+import io.sluice.common.Json;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
+import io.sluice.common.SourcePaths;
 import io.sluice.common.Token;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
+import io.sluice.rest.Sources;
 import io.sluice.search.SearchService;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
@@ -21,18 +24,23 @@ import io.sluice.search.message.Task;
 import io.sluice.search.request.SearchBody;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
+import io.sluice.search.request.TermsLookup;
 import io.sluice.write.Routing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request's index names, routing and preference into the shards to search. */
-record Searches(SearchService service, IndexResolver resolver) {
+record Searches(SearchService service, IndexResolver resolver, Sources sources) {
     private static final int DEFAULT_MAX_WINDOW = 10_000;
+    private static final int MAX_LOOKED_UP_BYTES = 1 << 20;
 
     /** A collector reserves room for its whole window at once, so no index setting may go past this. */
     private static final int LARGEST_WINDOW = 1_000_000;
@@ -50,7 +58,29 @@ record Searches(SearchService service, IndexResolver resolver) {
                 search -> service.answers().to(search, style));
     }
 
+    /** One node fetches the values, so every shard filters by the same ones. */
+    private CompletableFuture<SearchBody> lookUpTerms(SearchBody body) {
+        Map<TermsLookup, CompletableFuture<Optional<byte[]>>> documents = new HashMap<>();
+        for (TermsLookup lookup : body.lookups())
+            documents.computeIfAbsent(lookup, _ -> sources.get(lookup.index(), lookup.id(), lookup.routing()));
+        // A large source must not be parsed on an I/O thread.
+        return CompletableFuture.allOf(documents.values().toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(_ -> TermsLookup.inline(
+                        body,
+                        lookup -> Objects.requireNonNull(documents.get(lookup))
+                                .join()
+                                .map(source -> SourcePaths.values(parseLookedUp(source), lookup.path()))
+                                .orElse(List.of())));
+    }
+
+    private static JsonNode parseLookedUp(byte[] source) {
+        if (source.length <= MAX_LOOKED_UP_BYTES) return Json.parse(source);
+        throw SluiceException.illegalArgument("the document of a terms lookup has " + source.length
+                + " bytes, and the limit is " + MAX_LOOKED_UP_BYTES);
+    }
+
     CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body) {
+        if (!body.lookups().isEmpty()) return lookUpTerms(body).thenCompose(filled -> resolve(parameters, filled));
         RestRequest request = parameters.request();
         if (body.request().sort().stream().anyMatch(SortKey::isShardDoc))
             throw invalid("_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
@@ -69,6 +99,8 @@ record Searches(SearchService service, IndexResolver resolver) {
 
     private CompletableFuture<Search> inPointInTime(
             SearchParameters parameters, SearchBody body, SearchRequest.PointInTime pointInTime) {
+        if (!body.lookups().isEmpty())
+            return lookUpTerms(body).thenCompose(filled -> inPointInTime(parameters, filled, pointInTime));
         for (String name : List.of("index", "routing", "preference", "max_staleness")) {
             if (parameters.request().has(name))
                 throw invalid("[" + (name.equals("index") ? "indices" : name) + "] cannot be used with point in time");

@@ -1,8 +1,10 @@
 package io.sluice.search.request;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A search body as it travels between nodes, with its meaning. Bodies with the same bytes are equal. */
@@ -15,6 +17,7 @@ public final class SearchBody {
     private final byte[] bytes;
     private final int hash;
     private final SearchRequest request;
+    private final List<TermsLookup> lookups;
     private volatile boolean repeats;
 
     /** Parses it. {@link SearchBodies} does so once for a body that repeats. */
@@ -22,7 +25,9 @@ public final class SearchBody {
         requireSmall(bytes);
         this.bytes = bytes;
         this.hash = Arrays.hashCode(bytes);
-        this.request = SearchRequest.parse(Json.parse(bytes));
+        JsonNode json = Json.parse(bytes);
+        this.request = SearchRequest.parse(json);
+        this.lookups = TermsLookup.in(json);
     }
 
     public static void requireSmall(byte[] bytes) {
@@ -39,6 +44,11 @@ public final class SearchBody {
 
     public SearchRequest request() {
         return request;
+    }
+
+    /** What must be fetched and put into the body before any shard can run it. */
+    public List<TermsLookup> lookups() {
+        return lookups;
     }
 
     /** Whether it has come more than once lately, so that what is made from it is worth keeping. */

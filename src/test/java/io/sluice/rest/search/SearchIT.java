@@ -69,6 +69,29 @@ class SearchIT {
     }
 
     @Test
+    void aTermsLookupSeesTheLatestWriteOfItsDocument() {
+        load("followed");
+        String query = "{'terms':{'price':{'index':'shoppers','id':'a/b','routing':'r','path':'lists.saved'}}}";
+        String search = "{'query':" + query + ",'sort':'price'}";
+        assertThat(post("node-2", "/followed/_search", search).status()).isEqualTo(404);
+        CLUSTER.createIndex("shoppers", "{\"settings\": {\"number_of_shards\": 3, \"refresh_interval\": -1}}");
+        assertThat(post("node-2", "/followed/_search", search).ok().findValuesAsText("_id"))
+                .isEmpty();
+        for (int last : List.of(7, 8)) {
+            post("node-1", "/shoppers/_doc/a%2Fb?routing=r", "{'lists':[{'saved':[1,2]},{'saved':" + last + "}]}")
+                    .ok();
+            for (String path : List.of("/followed/_search", "/followed/_search?scroll=1s"))
+                assertThat(post("node-2", path, search).ok().findValuesAsText("_id"))
+                        .containsExactly("1", "2", "" + last);
+        }
+        assertThat(post("node-3", "/followed/_search", "{'aggs':{'f':{'filter':" + query + "}}}")
+                        .ok()
+                        .at("/aggregations/f/doc_count")
+                        .asInt())
+                .isEqualTo(3);
+    }
+
+    @Test
     void indicesWithWholeAndFractionalPricesSortAndGroupTogether() {
         post("node-1", "/mixed-whole/_doc/ten?refresh=true", "{'price':10}").ok();
         post("node-1", "/mixed-fractional/_doc/less?refresh=true", "{'price':9.5}")
