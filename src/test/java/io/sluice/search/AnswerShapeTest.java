@@ -44,6 +44,7 @@ class AnswerShapeTest {
             {'filter':{'term':{'sold':true}},'aggs':{'b':{'terms':{'field':'brand','min_doc_count':0,'exclude':'a.*'}}}} | {'filter#a':{'doc_count':1,'sterms#b':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'bolt','doc_count':0}]}}}
             {'range':{'field':'price','keyed':true,'ranges':[{'from':12},{'key':'low','to':12}]}} | {'range#a':{'buckets':{'low':{'to':12.0,'doc_count':1},'12.0-*':{'from':12.0,'doc_count':2}}}}
             {'histogram':{'field':'price','interval':20,'extended_bounds':{'max':45}}} | {'histogram#a':{'buckets':[{'key':0.0,'doc_count':2},{'key':20.0,'doc_count':1},{'key':40.0,'doc_count':0}]}}
+            {'date_histogram':{'field':'listed','calendar_interval':'month','format':'yyyy-MM','extended_bounds':{'min':'2025-12'},'hard_bounds':{'max':'2026-03'}}} | {'date_histogram#a':{'buckets':[{'key_as_string':'2025-12','key':1764547200000,'doc_count':0},{'key_as_string':'2026-01','key':1767225600000,'doc_count':1}]}}
             {'filters':{'other_bucket':true,'filters':{'red':{'match':{'title':'red'}}}}} | {'filters#a':{'buckets':{'red':{'doc_count':2},'_other_':{'doc_count':2}}}}
             {'missing':{'field':'listed'},'meta':{'x':1}} | {'missing#a':{'meta':{'x':1},'doc_count':2}}
             {'min':{'field':'listed','format':'yyyy-MM'}} | {'min#a':{'value':1.7672256E12,'value_as_string':'2026-01'}}

@@ -83,7 +83,13 @@ public final class Aggregations {
         Aggregation aggregation = switch (type) {
             case "terms" -> new Terms(options, children);
             case "range", "date_range" -> new Ranges(type, options, children);
-            case "histogram" -> new Histogram(options, children);
+            case "histogram" ->
+                new Histogram(
+                        type,
+                        new Grid.Even(options.number("interval", 0), options.number("offset", 0)),
+                        options,
+                        children);
+            case "date_histogram" -> new Histogram(type, DateGrid.parse(options), options, children);
             case "filters" -> new Filters(options, children);
             case "missing" -> SingleBucket.missing(options, children);
             case "global" -> SingleBucket.global(children);

@@ -60,7 +60,7 @@ record BucketOrder(Comparator<Map.Entry<Object, Bucket>> comparator, Leader lead
         String path = criterion.fieldNames().next();
         boolean descending = "desc".equals(Options.choice(options, path, "asc", "desc"));
         return switch (path) {
-            case "_key", "_term" -> new BucketOrder(descending ? KEYS.reversed() : KEYS, Leader.KEY);
+            case "_key", "_term", "_time" -> new BucketOrder(descending ? KEYS.reversed() : KEYS, Leader.KEY);
             case "_count" ->
                 descending
                         ? new BucketOrder(COUNTS.reversed(), Leader.MOST_DOCUMENTS)

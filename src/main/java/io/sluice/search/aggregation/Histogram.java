@@ -3,6 +3,7 @@ package io.sluice.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
+import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.ValueFormat;
@@ -13,65 +14,74 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.DoublePredicate;
+import java.util.function.ToDoubleFunction;
 import org.apache.lucene.internal.hppc.LongObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Buckets of one width. A bucket's <em>step</em> is the number of widths from the offset to its key. */
+/** A bucket for each step of a {@link Grid}, over numbers or dates. */
 final class Histogram implements Aggregation {
-    private record Bounds(double min, double max) {
-        static Bounds parse(JsonOptions parent, String name, Bounds absent) {
-            JsonNode definition = parent.get(name);
-            if (definition == null) return absent;
-            JsonOptions options = Options.of(name, definition);
-            Bounds bounds = new Bounds(options.number("min", absent.min), options.number("max", absent.max));
+    /** A date's bounds can be read only with its field's format. */
+    private record Bounds(
+            String name, @Nullable JsonNode min, @Nullable JsonNode max) {
+        static Bounds parse(JsonOptions parent, String name) {
+            JsonOptions options = Options.of(name, Objects.requireNonNullElse(parent.get(name), Json.object()));
+            Bounds bounds = new Bounds(name, Options.scalar(options, "min"), Options.scalar(options, "max"));
             options.finish();
-            if (bounds.max < bounds.min && Double.isFinite(bounds.max - bounds.min)) {
-                throw SluiceException.illegalArgument("[" + name + "] has a max below its min");
-            }
             return bounds;
+        }
+
+        /** An absent minimum is the given value, and an absent maximum its negative. */
+        Span read(ToDoubleFunction<JsonNode> parser, double absent) {
+            Span span = new Span(
+                    min == null ? absent : parser.applyAsDouble(min),
+                    max == null ? -absent : parser.applyAsDouble(max));
+            if ((min != null && !Double.isFinite(span.min)) || (max != null && !Double.isFinite(span.max)))
+                throw SluiceException.illegalArgument("[" + name + "] must be finite");
+            if (min != null && max != null && span.max < span.min)
+                throw SluiceException.illegalArgument("[" + name + "] has a max below its min");
+            return span;
         }
     }
 
+    private record Span(double min, double max) {}
+
+    private final String type;
     private final FieldSource source;
     private final Aggregations children;
-    private final double interval;
-    private final double offset;
+    private final Grid grid;
     private final int minCount;
     private final boolean keyed;
     private final BucketOrder order;
     private final Bounds extended;
     private final Bounds hard;
 
-    Histogram(JsonOptions options, Aggregations children) {
-        this.source = new FieldSource("histogram", options, "double");
+    Histogram(String type, Grid grid, JsonOptions options, Aggregations children) {
+        this.type = type;
+        this.grid = grid;
+        this.source = new FieldSource(type, options, grid instanceof DateGrid ? "date" : "double");
         this.children = children;
-        this.interval = options.number("interval", 0);
-        this.offset = options.number("offset", 0);
+
         this.minCount = options.integer("min_doc_count", 0, 0, Integer.MAX_VALUE);
         this.keyed = options.flag("keyed", false);
         this.order = BucketOrder.parse(options.get("order"), children, BucketOrder.BY_KEY);
-        this.extended = Bounds.parse(
-                options, "extended_bounds", new Bounds(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY));
-        this.hard =
-                Bounds.parse(options, "hard_bounds", new Bounds(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY));
-        if (interval <= 0) throw SluiceException.illegalArgument("[interval] must be >0 for histogram aggregation");
-        if (extended.min() < hard.min() || extended.max() > hard.max()) {
-            throw SluiceException.illegalArgument("Extended bounds have to be inside hard bounds");
-        }
+        this.extended = Bounds.parse(options, "extended_bounds");
+        this.hard = Bounds.parse(options, "hard_bounds");
     }
 
     @Override
     public String type(Output output) {
-        return "histogram";
-    }
-
-    private double stepOf(double value) {
-        // Adding zero turns -0.0 into 0.0.
-        return Math.floor((value - offset) / interval) + 0.0;
+        return type;
     }
 
     @Override
     public Binding bind(Scope scope) throws IOException {
         NumberColumn column = source.numbers(scope);
+        Span wanted = extended.read(column::parse, Double.POSITIVE_INFINITY);
+        Span allowed = hard.read(column::parse, Double.NEGATIVE_INFINITY);
+        if (wanted.min() < allowed.min() || wanted.max() > allowed.max())
+            throw SluiceException.illegalArgument("Extended bounds have to be inside hard bounds");
+        DoublePredicate within = grid.within(allowed.min(), allowed.max());
         Aggregations.Bound bound = children.bind(scope);
         return segment -> {
             NumberColumn.Numbers values = column.open(segment);
@@ -79,8 +89,8 @@ final class Histogram implements Aggregation {
             return (doc, tally) -> {
                 double previous = Double.NaN;
                 for (int left = values.advance(doc); left > 0; left--) {
-                    double step = stepOf(values.next());
-                    if (step != previous && step * interval >= hard.min() && step * interval <= hard.max()) {
+                    double step = grid.stepOf(values.next());
+                    if (step != previous && within.test(step)) {
                         filler.collect(doc, ((Steps) tally).bucket(step));
                     }
                     previous = step;
@@ -132,33 +142,38 @@ final class Histogram implements Aggregation {
                 bucket(Scalars.readDouble(in)).add(in);
         }
 
-        private void fillGaps() {
-            double first = stepOf(extended.min());
-            double last = stepOf(extended.max());
+        private void fillGaps(Span wanted) {
+            double first = grid.stepOfBound(wanted.min());
+            double last = grid.stepOfBound(wanted.max());
             for (double step : steps()) {
                 first = Math.min(first, step);
                 last = Math.max(last, step);
             }
             if (!Double.isFinite(first) || !Double.isFinite(last)) return;
-            if (last - first >= Workspace.MAX_BUCKETS) {
-                throw Workspace.tooManyBuckets("Must be less than or equal to: [" + Workspace.MAX_BUCKETS
-                        + "] but the histogram spans [" + (long) (last - first + 1) + "].");
+            for (double step = first; step <= last; step = grid.after(step)) {
+                bucket(step);
+                if (byStepBits.size() > Workspace.MAX_BUCKETS) {
+                    throw Workspace.tooManyBuckets("Must be less than or equal to: [" + Workspace.MAX_BUCKETS
+                            + "] but the histogram spans more.");
+                }
             }
-            for (int i = 0; i <= last - first; i++) bucket(first + i);
         }
 
         @Override
         public void render(Output output) throws IOException {
-            if (minCount == 0) fillGaps();
-            Map<Object, Bucket> byKey = new HashMap<>();
-            for (double step : steps()) byKey.put(step * interval + offset, bucket(step));
             ValueFormat format = source.format(output);
+            if (minCount == 0)
+                fillGaps(extended.read(bound -> format.parse(bound, output.nowMillis), Double.POSITIVE_INFINITY));
+            Map<Object, Bucket> byKey = new HashMap<>();
+            for (double step : steps()) byKey.put(grid.keyOf(step), bucket(step));
+
             output.startBuckets(keyed);
             for (Map.Entry<Object, Bucket> entry : order.top(byKey, Integer.MAX_VALUE, minCount)) {
                 double key = (Double) entry.getKey();
                 output.startBucket(keyed ? Objects.requireNonNullElse(format.text(key), Double.toString(key)) : null);
                 output.asString("key", format, key);
-                output.json.writeNumberField("key", key);
+                if (grid instanceof DateGrid) output.json.writeNumberField("key", (long) key);
+                else output.json.writeNumberField("key", key);
                 entry.getValue().render(output);
                 output.json.writeEndObject();
             }
