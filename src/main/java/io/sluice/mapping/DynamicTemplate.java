@@ -88,7 +88,7 @@ record DynamicTemplate(
         if (!definition.has("type")) definition.put("type", type);
         if (usual.has("format")
                 && !definition.has("format")
-                && definition.path("type").asText().equals("date")) definition.set("format", usual.get("format"));
+                && definition.path("type").asText().equals("date")) definition.setAll(usual);
         return definition;
     }
 
