@@ -88,6 +88,11 @@ public final class LocalCluster {
     public Member launch(String name) throws IOException, InterruptedException {
         Member stopped = member(name);
         Processes.awaitEnd(stopped, Instant.now().plusSeconds(2));
+        // A killed process counts as ended while its last threads, and so its sockets, may still be there.
+        Instant patience = Instant.now().plusSeconds(15);
+        while (stopped.process().isEmpty()
+                && !Ports.isFree(stopped.port())
+                && Instant.now().isBefore(patience)) Thread.sleep(50);
         exclusively(() -> {
             if (member(name).process().isPresent()) throw new IllegalStateException(name + " is already running");
             if (!Ports.isFree(stopped.port())) {
