@@ -16,6 +16,11 @@ public class SluiceException extends RuntimeException {
         return new SluiceException(400, "illegal_argument_exception", reason);
     }
 
+    /** A request whose parts do not fit together. */
+    public static SluiceException invalid(String reason) {
+        return new SluiceException(400, "action_request_validation_exception", "Validation Failed: 1: " + reason + ";");
+    }
+
     public static SluiceException parsing(String reason) {
         return new SluiceException(400, "parsing_exception", reason);
     }

@@ -52,10 +52,6 @@ record AliasChanges(List<Action> actions) {
                 .toList());
     }
 
-    static SluiceException invalid(String reason) {
-        return new SluiceException(400, "action_request_validation_exception", "Validation Failed: 1: " + reason + ";");
-    }
-
     private static Action parseAction(JsonNode wrapper) {
         ObjectNode action = Bodies.object(wrapper, "alias_action", "add", "remove", "remove_index");
         if (action.size() != 1)

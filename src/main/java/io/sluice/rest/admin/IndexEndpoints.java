@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.common.Json;
+import io.sluice.common.SluiceException;
 import io.sluice.common.Wildcards;
 import io.sluice.mapping.AnalyzeRequest;
 import io.sluice.mapping.Schemas;
@@ -110,7 +111,7 @@ final class IndexEndpoints {
 
     /** A path such as {@code /,} names no index, and must not be taken to mean them all. */
     static IndexExpression explicit(RestRequest request) {
-        if (request.list("index").isEmpty()) throw AliasChanges.invalid("index is missing");
+        if (request.list("index").isEmpty()) throw SluiceException.invalid("index is missing");
         return IndexExpression.of(request.list("index"));
     }
 
@@ -190,7 +191,7 @@ final class IndexEndpoints {
         ObjectNode body = request.json();
         IndexSettings changes =
                 IndexSettings.parse(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
-        if (changes.values().isEmpty()) throw AliasChanges.invalid("no settings to update");
+        if (changes.values().isEmpty()) throw SluiceException.invalid("no settings to update");
         IndexExpression expression = openOrClosed(request);
         boolean preserveExisting = request.flag("preserve_existing", false);
         boolean setsBlock = changes.values().containsKey(Setting.READ_ONLY);

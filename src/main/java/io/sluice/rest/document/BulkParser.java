@@ -45,7 +45,7 @@ final class BulkParser {
             write.finish(write.verb() == Verb.DELETE ? EMPTY : parser.source());
             writes.add(write);
         }
-        if (writes.isEmpty()) throw Checks.invalid("no requests added");
+        if (writes.isEmpty()) throw SluiceException.invalid("no requests added");
         return writes;
     }
 

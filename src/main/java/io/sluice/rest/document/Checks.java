@@ -14,11 +14,6 @@ final class Checks {
 
     private Checks() {}
 
-    static SluiceException invalid(String problem) {
-        return new SluiceException(
-                400, "action_request_validation_exception", "Validation Failed: 1: " + problem + ";");
-    }
-
     static SluiceException conflict(@Nullable String id, String reason) {
         return new SluiceException(
                 409, "version_conflict_engine_exception", "[" + id + "]: version conflict, " + reason);
@@ -30,8 +25,8 @@ final class Checks {
         int bytes = id.getBytes(StandardCharsets.UTF_8).length;
         if (bytes > MAX_ID_BYTES) {
             String shown = id.length() > 2 * MAX_ID_BYTES ? id.substring(0, MAX_ID_BYTES) + "..." : id;
-            throw invalid("id [" + shown + "] is too long, must be no longer than " + MAX_ID_BYTES + " bytes but was: "
-                    + bytes);
+            throw SluiceException.invalid("id [" + shown + "] is too long, must be no longer than " + MAX_ID_BYTES
+                    + " bytes but was: " + bytes);
         }
     }
 

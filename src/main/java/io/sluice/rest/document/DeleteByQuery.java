@@ -62,7 +62,7 @@ final class DeleteByQuery {
             if (!List.of("query", "max_docs", "conflicts").contains(key))
                 throw SluiceException.parsing("[_delete_by_query] does not support [" + key + "]");
         });
-        if (!body.has("query")) throw Checks.invalid("query is missing");
+        if (!body.has("query")) throw SluiceException.invalid("query is missing");
         String onConflict = request.param("conflicts", body.path("conflicts").asText("abort"));
         if (!onConflict.equals("abort") && !onConflict.equals("proceed")) {
             throw SluiceException.illegalArgument(

@@ -57,7 +57,7 @@ final class GetEndpoints {
 
     private CompletableFuture<RestResponse> source(RestRequest request) {
         GetRequest get = new GetRequest(request);
-        if (!get.effectiveFilter().enabled()) throw Checks.invalid("fetching source can not be disabled");
+        if (!get.effectiveFilter().enabled()) throw SluiceException.invalid("fetching source can not be disabled");
         return send(List.of(get), request, _ -> {
             SluiceException error = get.error();
             if (error != null) throw error;
@@ -89,18 +89,18 @@ final class GetEndpoints {
                 throw SluiceException.parsing("unexpected key [" + key + "], expected [docs] or [ids] with an array");
             }
             if (gets.size() + entries.size() > MAX_DOCS)
-                throw Checks.invalid("a multi-get may name " + MAX_DOCS + " documents");
+                throw SluiceException.invalid("a multi-get may name " + MAX_DOCS + " documents");
             for (JsonNode entry : entries) {
                 GetRequest get = new GetRequest(request);
                 if (key.equals("ids")) get.set("_id", entry);
                 else if (entry.isObject()) entry.forEachEntry(get::set);
                 else throw SluiceException.illegalArgument("docs array element should include an object");
-                if (get.index == null) throw Checks.invalid("index is missing for doc " + gets.size());
-                if (get.id == null) throw Checks.invalid("id is missing for doc " + gets.size());
+                if (get.index == null) throw SluiceException.invalid("index is missing for doc " + gets.size());
+                if (get.id == null) throw SluiceException.invalid("id is missing for doc " + gets.size());
                 gets.add(get);
             }
         });
-        if (gets.isEmpty()) throw Checks.invalid("no documents to get");
+        if (gets.isEmpty()) throw SluiceException.invalid("no documents to get");
         return gets;
     }
 

@@ -57,7 +57,7 @@ final class PublishEndpoints {
 
     private CompletableFuture<RestResponse> flush(RestRequest request) {
         if (request.flag("force", false) && !request.flag("wait_if_ongoing", true)) {
-            throw Checks.invalid("wait_if_ongoing must be true for a force flush");
+            throw SluiceException.invalid("wait_if_ongoing must be true for a force flush");
         }
         return refresh(request);
     }
@@ -69,7 +69,7 @@ final class PublishEndpoints {
         if (maxSegments != -1 && maxSegments < 1)
             throw SluiceException.illegalArgument("[max_num_segments] must be at least 1");
         if (maxSegments != -1 && onlyDeletes) {
-            throw Checks.invalid(
+            throw SluiceException.invalid(
                     "cannot set only_expunge_deletes and max_num_segments at the same time, those two parameters are mutually exclusive");
         }
         return indices(request).thenCompose(indices -> {

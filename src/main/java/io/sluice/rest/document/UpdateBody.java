@@ -18,7 +18,7 @@ final class UpdateBody {
 
     /** Options that the URL or the action line could have given too are set on {@code request}. */
     static Operation.Update parse(RawJson body, WriteRequest request) {
-        if (body.length() == 0) throw Checks.invalid("script or doc is missing");
+        if (body.length() == 0) throw SluiceException.invalid("script or doc is missing");
         byte[] changes = null;
         byte[] upsert = null;
         boolean docAsUpsert = false;
@@ -40,7 +40,7 @@ final class UpdateBody {
                 default -> throw malformed("unknown field [" + key + "]" + suggestion(key));
             }
         }
-        if (changes == null) throw Checks.invalid("script or doc is missing");
+        if (changes == null) throw SluiceException.invalid("script or doc is missing");
         boolean returnSource = request.sourceFilter != null && request.sourceFilter.enabled();
         return new Operation.Update(changes, docAsUpsert ? changes : upsert, detectNoop, returnSource);
     }

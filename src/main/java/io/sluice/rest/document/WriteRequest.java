@@ -90,7 +90,7 @@ final class WriteRequest extends DocumentRequest {
     void finish(RawJson body) {
         if (outcome != null) return;
         try {
-            if (index == null) throw Checks.invalid("index is missing");
+            if (index == null) throw SluiceException.invalid("index is missing");
             if (id != null) Checks.id(id);
             Operation.requireWithinLimit(String.valueOf(id), body.length());
             action = switch (verb) {
@@ -112,9 +112,9 @@ final class WriteRequest extends DocumentRequest {
     }
 
     private String generateId() {
-        if (verb == Verb.UPDATE || verb == Verb.DELETE) throw Checks.invalid("id is missing");
+        if (verb == Verb.UPDATE || verb == Verb.DELETE) throw SluiceException.invalid("id is missing");
         if (version != null || ifSeqNo != null)
-            throw Checks.invalid("an id must be provided if version type or value are set");
+            throw SluiceException.invalid("an id must be provided if version type or value are set");
         condition = Condition.ABSENT;
         return GeneratedIds.next();
     }
@@ -123,35 +123,38 @@ final class WriteRequest extends DocumentRequest {
         boolean external = !versionType.equals("internal");
         boolean compare = ifSeqNo != null || ifPrimaryTerm != null;
         if (verb == Verb.CREATE) {
-            if (external) throw Checks.invalid("create operations only support internal versioning. use index instead");
+            if (external)
+                throw SluiceException.invalid("create operations only support internal versioning. use index instead");
             if (version != null)
-                throw Checks.invalid("create operations do not support explicit versions. use index instead");
-            if (compare) throw Checks.invalid("create operations do not support compare and set. use index instead");
+                throw SluiceException.invalid("create operations do not support explicit versions. use index instead");
+            if (compare)
+                throw SluiceException.invalid("create operations do not support compare and set. use index instead");
             return Condition.ABSENT;
         }
         if (external ? verb == Verb.UPDATE : version != null) {
-            throw Checks.invalid(
+            throw SluiceException.invalid(
                     "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead");
         }
         if (!external) return compare ? compareAndSet() : Condition.NONE;
-        if (compare) throw Checks.invalid("compare and write operations can not use versioning");
+        if (compare) throw SluiceException.invalid("compare and write operations can not use versioning");
         if (version == null || version < 0) {
-            throw Checks.invalid("illegal version value [" + (version == null ? -3 : version) + "] for version type ["
-                    + versionType.toUpperCase(Locale.ROOT) + "]");
+            throw SluiceException.invalid("illegal version value [" + (version == null ? -3 : version)
+                    + "] for version type [" + versionType.toUpperCase(Locale.ROOT) + "]");
         }
         return new Condition(
                 versionType.equals("external") ? Condition.Kind.EXTERNAL : Condition.Kind.EXTERNAL_GTE, version, 0);
     }
 
     private Condition compareAndSet() {
-        if (ifSeqNo == null) throw Checks.invalid("ifSeqNo is unassigned, but primary term is [" + ifPrimaryTerm + "]");
+        if (ifSeqNo == null)
+            throw SluiceException.invalid("ifSeqNo is unassigned, but primary term is [" + ifPrimaryTerm + "]");
         if (ifSeqNo < 0)
             throw SluiceException.illegalArgument("sequence numbers must be non negative. got [" + ifSeqNo + "].");
         if (ifPrimaryTerm == null || ifPrimaryTerm <= 0)
-            throw Checks.invalid(
+            throw SluiceException.invalid(
                     "ifSeqNo is set, but primary term is [" + (ifPrimaryTerm == null ? 0 : ifPrimaryTerm) + "]");
         if (action instanceof Operation.Update update && update.upsert() != null) {
-            throw Checks.invalid("compare and write operations can not be used with upsert");
+            throw SluiceException.invalid("compare and write operations can not be used with upsert");
         }
         return new Condition(Condition.Kind.SEQ_NO, ifSeqNo, ifPrimaryTerm);
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
+import io.sluice.common.SluiceException;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -77,17 +78,17 @@ final class FixedViewEndpoints {
     CompletableFuture<Answer> openScroll(SearchParameters parameters) {
         SearchBody body = searches.body(parameters, true);
         SearchRequest request = body.request();
-        if (request.from() > 0) throw Searches.invalid("using [from] is not allowed in a scroll context");
-        if (request.size() == 0) throw Searches.invalid("[size] cannot be [0] in a scroll context");
+        if (request.from() > 0) throw SluiceException.invalid("using [from] is not allowed in a scroll context");
+        if (request.size() == 0) throw SluiceException.invalid("[size] cannot be [0] in a scroll context");
         if (request.countLimit() != SearchRequest.COUNT_ALL)
-            throw Searches.invalid("disabling [track_total_hits] is not allowed in a scroll context");
+            throw SluiceException.invalid("disabling [track_total_hits] is not allowed in a scroll context");
         if (request.pointInTime() != null)
-            throw Searches.invalid("using [point in time] is not allowed in a scroll context");
+            throw SluiceException.invalid("using [point in time] is not allowed in a scroll context");
         if (!request.searchAfter().isEmpty())
-            throw Searches.invalid("`search_after` cannot be used in a scroll context.");
-        if (request.collapse() != null) throw Searches.invalid("cannot use `collapse` in a scroll context");
+            throw SluiceException.invalid("`search_after` cannot be used in a scroll context.");
+        if (request.collapse() != null) throw SluiceException.invalid("cannot use `collapse` in a scroll context");
         if (parameters.request().flag("request_cache", false))
-            throw Searches.invalid("[request_cache] cannot be used in a scroll context");
+            throw SluiceException.invalid("[request_cache] cannot be used in a scroll context");
         return Cancellable.map(
                 open(Kind.SCROLL, parameters, body, "scroll"),
                 opened -> opened.first()
@@ -109,7 +110,7 @@ final class FixedViewEndpoints {
         String keepAlive = body.text("scroll");
         body.finish();
         if (id == null) id = request.param("scroll_id");
-        if (id == null) throw Searches.invalid("scrollId is missing");
+        if (id == null) throw SluiceException.invalid("scrollId is missing");
         long keepAliveMillis =
                 SearchParameters.keepAliveMillis("scroll", keepAlive != null ? keepAlive : request.param("scroll"));
         return Cancellable.map(
@@ -168,7 +169,7 @@ final class FixedViewEndpoints {
         body.finish();
         List<String> ids = inBody.isEmpty() ? request.list(name) : inBody;
         if (ids.isEmpty() || ids.size() > MAX_IDS)
-            throw Searches.invalid("[" + name + "] needs from 1 to " + MAX_IDS + " ids");
+            throw SluiceException.invalid("[" + name + "] needs from 1 to " + MAX_IDS + " ids");
         return ids;
     }
 

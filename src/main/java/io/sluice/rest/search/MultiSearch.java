@@ -113,7 +113,7 @@ final class MultiSearch {
             parameters.style(body.request(), false);
             items.add(new Item(parameters, body));
         }
-        if (items.isEmpty()) throw Searches.invalid("no requests added");
+        if (items.isEmpty()) throw SluiceException.invalid("no requests added");
         return items;
     }
 

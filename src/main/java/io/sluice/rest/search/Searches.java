@@ -83,7 +83,8 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
         if (!body.lookups().isEmpty()) return lookUpTerms(body).thenCompose(filled -> resolve(parameters, filled));
         RestRequest request = parameters.request();
         if (body.request().sort().stream().anyMatch(SortKey::isShardDoc))
-            throw invalid("_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
+            throw SluiceException.invalid(
+                    "_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
         Preference preference = Preference.parse(request.param("preference"));
         Duration maxStaleness = parameters.maxStaleness();
         Token token = Objects.requireNonNullElse(parameters.token(), Token.EMPTY);
@@ -103,11 +104,12 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
             return lookUpTerms(body).thenCompose(filled -> inPointInTime(parameters, filled, pointInTime));
         for (String name : List.of("index", "routing", "preference", "max_staleness")) {
             if (parameters.request().has(name))
-                throw invalid("[" + (name.equals("index") ? "indices" : name) + "] cannot be used with point in time");
+                throw SluiceException.invalid(
+                        "[" + (name.equals("index") ? "indices" : name) + "] cannot be used with point in time");
         }
         Token token = parameters.token();
         if (token != null && !token.equals(Token.EMPTY))
-            throw invalid("a [token] cannot be presented to a point in time, only when it is opened");
+            throw SluiceException.invalid("a [token] cannot be presented to a point in time, only when it is opened");
         requireWindow(body.request(), DEFAULT_MAX_WINDOW);
         return service.fixedViews()
                 .shardsOf(pointInTime.id(), SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()))
@@ -125,10 +127,6 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
         Task task = new Task(
                 body, System.currentTimeMillis(), maxAgeMillis, shards.size() > Search.MAX_NARROW_SHARDS, lease, null);
         return new Search(task, shards, preference, parameters.allowPartial(), parameters.timeout(body.request()));
-    }
-
-    static SluiceException invalid(String reason) {
-        return new SluiceException(400, "action_request_validation_exception", "Validation Failed: 1: " + reason + ";");
     }
 
     private static void requireWindow(SearchRequest request, int setting) {

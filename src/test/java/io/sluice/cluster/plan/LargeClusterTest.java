@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Groups stay whole at Larkspur's size and beyond. It prints what each event cost the planner. */
+/** Groups stay whole at 300 nodes and beyond. It prints what each event cost the planner. */
 class LargeClusterTest {
     @ParameterizedTest
     @CsvSource({"300,400", "1000,4000"})
