@@ -33,7 +33,9 @@ public abstract non-sealed class MappedField implements Mapped {
         /** Sorted-numeric doc values that are the values themselves: whole numbers, dates and booleans. */
         LONG,
         /** Sorted-numeric doc values in the values' order, which {@link #decode} turns back into the values. */
-        DOUBLE
+        DOUBLE,
+        /** The same, for whole numbers that only {@link #exact} gives in full. */
+        UNSIGNED
     }
 
     final boolean indexed;
@@ -97,6 +99,11 @@ public abstract non-sealed class MappedField implements Mapped {
 
     public double decode(long docValue) {
         return (double) docValue;
+    }
+
+    /** For whole numbers: a {@link Long} if it fits one, and else a {@link java.math.BigInteger}. */
+    public Number exact(long docValue) {
+        return docValue;
     }
 
     /** For fields with numeric doc values. A null pattern or zone means the field's own. */

@@ -2,6 +2,7 @@ package io.sluice.mapping;
 
 import com.fasterxml.jackson.databind.node.LongNode;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -61,21 +62,36 @@ final class MappedWholeNumber extends MappedQuantity {
         return new NumberFormat(this, pattern, timeZone, LongNode::valueOf, text -> round(text, RoundingMode.DOWN));
     }
 
-    private static boolean isWhole(String text) {
-        return round(text, RoundingMode.FLOOR) == round(text, RoundingMode.CEILING);
+    static boolean isWhole(String text) {
+        return rounded(text, RoundingMode.FLOOR).equals(rounded(text, RoundingMode.CEILING));
     }
 
     private static long round(String text, RoundingMode mode) {
+        BigDecimal value = decimal(text).setScale(0, mode);
+        try {
+            return value.longValueExact();
+        } catch (ArithmeticException e) {
+            throw outOfRange(text);
+        }
+    }
+
+    static BigInteger rounded(String text, RoundingMode mode) {
+        return decimal(text).setScale(0, mode).toBigInteger();
+    }
+
+    private static IllegalArgumentException outOfRange(String text) {
+        return new IllegalArgumentException("Value [" + text + "] is out of range for a long");
+    }
+
+    private static BigDecimal decimal(String text) {
         // A huge exponent or a million digits would keep BigDecimal busy for minutes.
         if (text.length() > MAX_DIGITS) throw new IllegalArgumentException("the number is too long");
         try {
             BigDecimal value = new BigDecimal(text.trim());
-            if (Math.abs((long) value.scale()) > MAX_DIGITS) throw new ArithmeticException();
-            return value.setScale(0, mode).longValueExact();
+            if (Math.abs((long) value.scale()) > MAX_DIGITS) throw outOfRange(text);
+            return value;
         } catch (NumberFormatException e) {
             throw new IllegalArgumentException("[" + text + "] is not a number", e);
-        } catch (ArithmeticException e) {
-            throw new IllegalArgumentException("Value [" + text + "] is out of range for a long", e);
         }
     }
 }

@@ -158,6 +158,7 @@ final class MappingCompiler {
             case "text" -> new MappedText(spec);
             case "keyword" -> new MappedKeyword(spec);
             case "long" -> new MappedWholeNumber(spec, Long.MAX_VALUE);
+            case "unsigned_long" -> new MappedUnsignedLong(spec);
             case "integer" -> new MappedWholeNumber(spec, Integer.MAX_VALUE);
             case "short" -> new MappedWholeNumber(spec, Short.MAX_VALUE);
             case "byte" -> new MappedWholeNumber(spec, Byte.MAX_VALUE);

@@ -5,6 +5,7 @@ import io.sluice.common.Encoder;
 import io.sluice.common.JsonOptions;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.internal.hppc.LongHashSet;
@@ -53,6 +54,7 @@ final class Cardinality implements Aggregation {
     private static long hash(Object key) {
         return switch (key) {
             case Long whole -> BitMixer.mix64(whole);
+            case BigInteger large -> BitMixer.mix64(large.longValue());
             case Double fraction -> BitMixer.mix64(Double.doubleToLongBits(fraction));
             default -> StringHelper.murmurhash3_x64_128(new BytesRef((String) key))[0];
         };

@@ -25,7 +25,7 @@ final class NumberColumn implements Column {
             MappedField field, boolean mapped, ValueFormat format, @Nullable JsonNode missing, LongSupplier nowMillis) {
         this.field = field;
         this.mapped = mapped;
-        this.whole = field.docValues() == MappedField.DocValues.LONG;
+        this.whole = field.docValues() != MappedField.DocValues.DOUBLE;
         this.format = format;
         this.nowMillis = nowMillis;
         this.missing = missing == null ? null : (Number) keyOf(missing);
@@ -39,7 +39,9 @@ final class NumberColumn implements Column {
     public Object keyOf(JsonNode value) {
         double number = parse(value);
         // A double cannot hold every long.
-        return whole && Math.abs(number) >= 0x1p53 ? format.docValue(value, nowMillis) : Scalars.key(number);
+        return whole && Math.abs(number) >= 0x1p53
+                ? field.exact(format.docValue(value, nowMillis))
+                : Scalars.key(number);
     }
 
     @Override
@@ -80,7 +82,7 @@ final class NumberColumn implements Column {
         @Override
         public Object nextKey() throws IOException {
             if (substitute != null) return substitute;
-            return whole ? values.nextValue() : Scalars.key(next());
+            return whole ? field.exact(values.nextValue()) : Scalars.key(next());
         }
     }
 }

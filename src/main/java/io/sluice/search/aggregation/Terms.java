@@ -53,6 +53,7 @@ final class Terms implements Aggregation {
     public String type(Output output) {
         return switch (source.shown(output).docValues()) {
             case LONG -> "lterms";
+            case UNSIGNED -> "ulterms";
             case DOUBLE -> "dterms";
             case KEYWORD, NONE -> "sterms";
         };

@@ -41,7 +41,9 @@ final class CollapseKeys extends GroupSelector<Object> {
         } else if (numbers.advanceExact(doc)) {
             requireSingle(numbers.docValueCount());
             long value = numbers.nextValue();
-            current = field.docValues() == MappedField.DocValues.LONG ? value : Scalars.key(field.decode(value));
+            current = field.docValues() == MappedField.DocValues.DOUBLE
+                    ? Scalars.key(field.decode(value))
+                    : field.exact(value);
         }
         return State.ACCEPT;
     }

@@ -41,7 +41,8 @@ final class HitFields {
         }
 
         private static boolean isNumber(MappedField field) {
-            return field.docValues() == MappedField.DocValues.LONG || field.docValues() == MappedField.DocValues.DOUBLE;
+            return field.docValues() != MappedField.DocValues.NONE
+                    && field.docValues() != MappedField.DocValues.KEYWORD;
         }
 
         JsonNode shown(long docValue) {

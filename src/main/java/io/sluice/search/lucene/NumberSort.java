@@ -1,6 +1,7 @@
 package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.SluiceException;
 import io.sluice.mapping.MappedField;
 import io.sluice.mapping.ValueFormat;
 import io.sluice.search.request.SortKey;
@@ -40,6 +41,12 @@ final class NumberSort {
         this.nowMillis = nowMillis;
         this.whole = field.docValues() == MappedField.DocValues.LONG;
         this.combined = key.mode() != Mode.MIN && key.mode() != Mode.MAX;
+        if (combined && isUnsigned())
+            throw SluiceException.illegalArgument("a sort by " + field + " supports only the modes [min] and [max]");
+    }
+
+    private boolean isUnsigned() {
+        return field.docValues() == MappedField.DocValues.UNSIGNED;
     }
 
     SortColumn column(String name) {
@@ -57,7 +64,7 @@ final class NumberSort {
     }
 
     private Object show(long value) {
-        if (whole) return value;
+        if (whole || isUnsigned()) return field.exact(value);
         if (value == Long.MAX_VALUE) return Double.POSITIVE_INFINITY;
         if (value == Long.MIN_VALUE) return Double.NEGATIVE_INFINITY;
         return combined

@@ -5,10 +5,11 @@ import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.common.SluiceException;
 import java.io.IOException;
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sort values and bucket keys: null, {@link Long}, {@link Float}, {@link Double} or {@link String}. They compare as
+ * Sort values and bucket keys: null, {@link Long}, {@link BigInteger} (above every long), {@link Float}, {@link Double} or {@link String}. They compare as
  * Lucene compares them within a shard, and numbers of different types compare by value.
  */
 public final class Scalars {
@@ -17,7 +18,8 @@ public final class Scalars {
         LONG,
         FLOAT,
         DOUBLE,
-        STRING
+        STRING,
+        BIG
     }
 
     private static final Tag[] TAGS = Tag.values();
@@ -26,6 +28,9 @@ public final class Scalars {
 
     public static int compare(Object left, Object right) {
         if (left instanceof Long a && right instanceof Long b) return Long.compare(a, b);
+        if (left instanceof BigInteger a && right instanceof BigInteger b) return a.compareTo(b);
+        if (left instanceof BigInteger && right instanceof Long) return 1;
+        if (left instanceof Long && right instanceof BigInteger) return -1;
         if (left instanceof Number a && right instanceof Number b)
             return Double.compare(a.doubleValue(), b.doubleValue());
         if (left instanceof String a && right instanceof String b) return compareCodePoints(a, b);
@@ -55,6 +60,7 @@ public final class Scalars {
         switch (value) {
             case null -> out.number(Tag.NULL.ordinal());
             case Long number -> out.number(Tag.LONG.ordinal()).number(number);
+            case BigInteger number -> out.number(Tag.BIG.ordinal()).fixedLong(number.longValue());
             case Float number -> out.number(Tag.FLOAT.ordinal()).fixedInt(Float.floatToIntBits(number));
             case Double number -> writeDouble(number, out.number(Tag.DOUBLE.ordinal()));
             default -> out.number(Tag.STRING.ordinal()).string((String) value);
@@ -68,6 +74,7 @@ public final class Scalars {
             case FLOAT -> Float.intBitsToFloat(in.fixedInt());
             case DOUBLE -> readDouble(in);
             case STRING -> in.string();
+            case BIG -> new BigInteger(Long.toUnsignedString(in.fixedLong()));
         };
     }
 
@@ -83,6 +90,7 @@ public final class Scalars {
         switch (value) {
             case null -> json.writeNull();
             case Long number -> json.writeNumber(number);
+            case BigInteger number -> json.writeNumber(number);
             case Float number -> json.writeNumber(number);
             case Double number -> json.writeNumber(number);
             default -> json.writeString((String) value);

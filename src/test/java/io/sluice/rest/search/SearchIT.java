@@ -92,6 +92,32 @@ class SearchIT {
     }
 
     @Test
+    void unsignedLongsKeepEveryDigit() {
+        CLUSTER.createIndex(
+                "codes",
+                "{\"settings\":{\"number_of_shards\":3},\"mappings\":{\"properties\":{\"n\":{\"type\":\"unsigned_long\"}}}}");
+        List<String> codes = List.of(
+                "0", "9223372036854775807", "9223372036854775808", "18446744073709551614", "18446744073709551615");
+        post(
+                        "node-1",
+                        "/codes/_bulk?refresh=true",
+                        codes.stream()
+                                .map(code -> "{'index':{}}\n{'n':" + code + "}\n")
+                                .collect(Collectors.joining()))
+                .ok();
+        JsonNode answer = post(
+                        "node-2",
+                        "/codes/_search",
+                        "{'query':{'range':{'n':{'gt':-5,'lt':" + codes.getLast() + "}}},'sort':'n','search_after':["
+                                + codes.get(1) + "],'aggs':{'n':{'terms':{'field':'n'}}}}")
+                .ok();
+        assertThat(answer.findValues("sort").stream().map(sort -> sort.get(0).asText()))
+                .isEqualTo(codes.subList(2, 4));
+        assertThat(answer.findValuesAsText("key")).isEqualTo(codes.subList(0, 4));
+        assertThat(post("node-1", "/codes/_doc", "{'n':-1}").status()).isEqualTo(400);
+    }
+
+    @Test
     void indicesWithWholeAndFractionalPricesSortAndGroupTogether() {
         post("node-1", "/mixed-whole/_doc/ten?refresh=true", "{'price':10}").ok();
         post("node-1", "/mixed-fractional/_doc/less?refresh=true", "{'price':9.5}")
