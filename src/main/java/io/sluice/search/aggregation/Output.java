@@ -13,14 +13,16 @@ public final class Output {
     final JsonGenerator json;
     final List<Schema> schemas;
     final boolean typedKeys;
+    final boolean totalAsInt;
     final LongSupplier nowMillis;
     private int buckets;
 
     /** The schemas are those of every index searched. */
-    public Output(JsonGenerator json, List<Schema> schemas, boolean typedKeys, long nowMillis) {
+    public Output(JsonGenerator json, List<Schema> schemas, boolean typedKeys, boolean totalAsInt, long nowMillis) {
         this.json = json;
         this.schemas = schemas;
         this.typedKeys = typedKeys;
+        this.totalAsInt = totalAsInt;
         this.nowMillis = () -> nowMillis;
     }
 

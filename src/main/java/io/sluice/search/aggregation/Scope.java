@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Schema;
+import io.sluice.search.request.SearchRequest;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.lucene.search.IndexSearcher;
@@ -21,4 +22,5 @@ public record Scope(
         LongSupplier nowMillis,
         SegmentTerms terms,
         Workspace workspace,
-        Runnable pulse) {}
+        Runnable pulse,
+        Function<SearchRequest, HitPicker> pickers) {}

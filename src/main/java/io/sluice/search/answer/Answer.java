@@ -160,8 +160,12 @@ public record Answer(
                 .newBucket(new Workspace(MemoryShares.ofThisProcess().oneSearch()));
         for (byte[] part : gathered.aggregations()) root.add(new Decoder(part));
         json.writeObjectFieldStart("aggregations");
-        root.renderChildren(
-                new Output(json, schemas, style.typedKeys(), search.task().nowMillis()));
+        root.renderChildren(new Output(
+                json,
+                schemas,
+                style.typedKeys(),
+                style.totalAsInt(),
+                search.task().nowMillis()));
         json.writeEndObject();
     }
 

@@ -88,7 +88,7 @@ final class HitFinder {
         return collector.topDocs();
     }
 
-    private TopDocsCollector<?> collector(int countLimit) {
+    TopDocsCollector<?> collector(int countLimit) {
         if (plan.sort.isEmpty()) {
             ScoreDoc last = after == null ? null : new ScoreDoc(lastDocAmongTies(), after.score());
             return new TopScoreDocCollectorManager(request.window(), last, countLimit).newCollector();
@@ -141,7 +141,7 @@ final class HitFinder {
         return hits;
     }
 
-    private Hit hit(ScoreDoc found, @Nullable Object collapseKey) {
+    Hit hit(ScoreDoc found, @Nullable Object collapseKey) {
         float score = found.score;
         List<@Nullable Object> sortValues = new ArrayList<>(plan.sort.size());
         for (int i = 0; i < plan.sort.size(); i++) {

@@ -23,6 +23,7 @@ import java.util.Objects;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.LRUQueryCache;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryCachingPolicy;
 import org.apache.lucene.search.UsageTrackingQueryCachingPolicy;
 import org.jspecify.annotations.Nullable;
@@ -143,22 +144,31 @@ public final class LuceneSearch {
             Bucket root = aggregations.newBucket(workspace);
             for (Part part : byRank.values()) {
                 Plan plan = part.plan;
-                Scope scope = new Scope(
-                        plan.indexName,
-                        plan.schema,
-                        part.scanner,
-                        plan::filter,
-                        plan::now,
-                        terms,
-                        workspace,
-                        pulse::beat);
+
                 long before = root.count();
-                part.scanner.scan(plan.query, aggregations.collector(scope, root, false));
+                part.scanner.scan(
+                        plan.query, aggregations.collector(scope(part, plan.query.whole, workspace), root, false));
                 aggregated += root.count() - before;
                 if (aggregations.hasGlobal())
-                    part.scanner.scan(plan.everything, aggregations.collector(scope, root, true));
+                    part.scanner.scan(
+                            plan.everything,
+                            aggregations.collector(scope(part, plan.everything, workspace), root, true));
             }
             return root;
+        }
+
+        private Scope scope(Part part, Query counted, Workspace workspace) {
+            Plan plan = part.plan;
+            return new Scope(
+                    plan.indexName,
+                    plan.schema,
+                    part.scanner,
+                    plan::filter,
+                    plan::now,
+                    terms,
+                    workspace,
+                    pulse::beat,
+                    hits -> new BucketHits(new Plan(hits, plan), counted, part.scanner, pulse));
         }
 
         Matches find(int countLimit) throws IOException {

@@ -54,16 +54,35 @@ final class Plan {
                 index.filter() == null ? null : Json.parse(index.filter().getBytes(StandardCharsets.UTF_8));
         this.everything = compile(aliasFilter);
         Query counted = scoringAtLeast(request.minScore(), filtered(compile(request.query()), aliasFilter));
-        this.hitQuery = new Conjunction(filtered(counted, request.postFilter()), needsScores(request));
+        this.hitQuery = new Conjunction(filtered(counted, request.postFilter()), needsScores());
         this.query = request.postFilter() == null ? hitQuery : new Conjunction(counted, false);
-        this.sort = request.sort().stream()
-                .map(key -> SortColumn.of(key, schema, this::now))
-                .toList();
+        this.sort = columns(request);
         this.collapse = request.collapse() == null ? null : collapseField(request.collapse(), schema);
         this.renderer = new HitRenderer(index.name(), request, schema, collapse, this::compile);
     }
 
-    private static boolean needsScores(SearchRequest request) {
+    /** For the hits of a search's buckets. The request says only how to sort and show them. */
+    Plan(SearchRequest request, Plan search) {
+        this.request = request;
+        this.indexName = search.indexName;
+        this.schema = search.schema;
+        this.nowMillis = search.nowMillis;
+        this.everything = search.everything;
+        this.query = search.query;
+        this.hitQuery = search.query;
+        this.sort = search.columns(request);
+        this.collapse = null;
+        this.renderer = new HitRenderer(
+                indexName, request, schema, null, json -> search.compile(json != null ? json : search.request.query()));
+    }
+
+    private List<SortColumn> columns(SearchRequest sorted) {
+        return sorted.sort().stream()
+                .map(key -> SortColumn.of(key, schema, this::now))
+                .toList();
+    }
+
+    boolean needsScores() {
         return request.window() > 0
                 && (request.sort().isEmpty()
                         || request.trackScores()

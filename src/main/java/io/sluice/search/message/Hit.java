@@ -25,7 +25,7 @@ public record Hit(
         byte[] json) {
     public static final byte[] NOT_FETCHED = {};
 
-    static Hit readFrom(Decoder in) {
+    public static Hit readFrom(Decoder in) {
         int rank = in.count();
         int doc = in.count();
         float score = Float.intBitsToFloat(in.fixedInt());
@@ -34,7 +34,7 @@ public record Hit(
         return new Hit(rank, doc, score, sortValues, Scalars.read(in), in.bytes());
     }
 
-    void writeTo(Encoder out) {
+    public void writeTo(Encoder out) {
         out.number(rank).number(doc).fixedInt(Float.floatToIntBits(score)).number(sortValues.size());
         for (Object value : sortValues) Scalars.write(value, out);
         Scalars.write(group, out);

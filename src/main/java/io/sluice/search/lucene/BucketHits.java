@@ -1,0 +1,105 @@
+package io.sluice.search.lucene;
+
+import io.sluice.index.StoredDocuments;
+import io.sluice.search.aggregation.HitPicker;
+import io.sluice.search.message.Hit;
+import io.sluice.search.message.Matches;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.CollectionTerminatedException;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.TopDocsCollector;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's hits for a {@code top_hits}. The search's query scores them, and is prepared once for all buckets. */
+final class BucketHits implements HitPicker {
+    private final Plan plan;
+    private final Query query;
+    private final ShardScanner shard;
+    private final Pulse pulse;
+    private @Nullable Weight weight;
+    private @Nullable StoredDocuments documents;
+
+    BucketHits(Plan plan, Query query, ShardScanner shard, Pulse pulse) {
+        this.plan = plan;
+        this.query = query;
+        this.shard = shard;
+        this.pulse = pulse;
+    }
+
+    @Override
+    public Matches best(int[] docs) throws IOException {
+        pulse.beat();
+        try (ShardGroup group = new ShardGroup(List.of(shard))) {
+            HitFinder finder = new HitFinder(plan, group, null);
+            TopDocsCollector<?> collector = finder.collector(Integer.MAX_VALUE);
+            float[] scores = new float[docs.length];
+            Arrays.fill(scores, Float.NaN);
+            int from = 0;
+            for (LeafReaderContext segment : shard.getLeafContexts()) {
+                int to = from;
+                while (to < docs.length
+                        && docs[to] < segment.docBase + segment.reader().maxDoc()) to++;
+                if (to > from && plan.needsScores()) score(segment, docs, scores, from, to);
+                if (to > from) collect(collector, segment, docs, scores, from, to);
+                from = to;
+            }
+            float maxScore = scores[0];
+            for (float score : scores) maxScore = Math.max(maxScore, score);
+            return new Matches(
+                    docs.length,
+                    maxScore,
+                    Arrays.stream(collector.topDocs().scoreDocs)
+                            .map(found ->
+                                    finder.hit(found, null).withScore(scores[Arrays.binarySearch(docs, found.doc)]))
+                            .toList());
+        }
+    }
+
+    private void score(LeafReaderContext segment, int[] docs, float[] scores, int from, int to) throws IOException {
+        if (weight == null) weight = shard.createWeight(shard.rewrite(query), ScoreMode.COMPLETE, 1);
+        Scorer scorer = Objects.requireNonNull(weight.scorer(segment));
+        var matches = scorer.iterator();
+        for (int i = from; i < to; i++) {
+            matches.advance(docs[i] - segment.docBase);
+            scores[i] = scorer.score();
+        }
+    }
+
+    private static void collect(
+            Collector collector, LeafReaderContext segment, int[] docs, float[] scores, int from, int to)
+            throws IOException {
+        var current = new Scorable() {
+            int index;
+
+            @Override
+            public float score() {
+                return scores[index];
+            }
+        };
+        try {
+            LeafCollector leaf = collector.getLeafCollector(segment);
+            leaf.setScorer(current);
+            for (current.index = from; current.index < to; current.index++)
+                leaf.collect(docs[current.index] - segment.docBase);
+        } catch (CollectionTerminatedException done) {
+            // No later document of this segment can make the list.
+        }
+    }
+
+    @Override
+    public Hit fetch(Hit hit) throws IOException {
+        pulse.beat();
+        if (documents == null) documents = new StoredDocuments(shard.getIndexReader());
+        return hit.withJson(plan.renderer.render(hit, shard.getIndexReader(), documents, null, pulse));
+    }
+}
