@@ -27,12 +27,12 @@ def call(url, method, body, content_type="application/json"):
         return json.load(reply)
 
 
-def bulk(index_url, body):
+def bulk(index_url, body, parameters=""):
     """Every operation here can safely be sent twice."""
     for _ in range(ATTEMPTS):
         try:
             if not call(
-                index_url + "/_bulk?filter_path=errors",
+                index_url + "/_bulk?filter_path=errors" + parameters,
                 "POST",
                 body,
                 "application/x-ndjson",
