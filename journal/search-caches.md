@@ -22,18 +22,5 @@ order change too. For sorts by field it would be sound, with spare hits to cover
 Terms are counted by each segment's own ordinals, straight into one map for the node. Shard-wide ordinals would have to be rebuilt
 every second.
 
-## Where the time goes
-
-A first profile, of one of six nodes at 2,000 searches/s on 8 shards of 10,000 items, with the machine oversubscribed twice over, had
-1,190 samples:
-
-| Part | Share |
-|---|---|
-| Finding hits | 32% |
-| Fetching them, half of it filtering the source | 13% |
-| Aggregating | 11% |
-| Compiling queries | 6% |
-| Parsing bodies | 4% |
-
-A search with facets makes two passes, so that the hits can skip and the facets can use the filter cache. With few matches one pass
-may well be cheaper. That has not been measured.
+Bodies, plans and results are kept only for a body that has come twice. [search-bottlenecks.md](search-bottlenecks.md) says why, and where the
+time goes.

@@ -54,4 +54,5 @@ backlog. In a simulated threefold overload the worker stays over 97% busy and no
 
 A search that runs past 25 ms lets another thread take its turn. The first version resized the thread pool for that. On a machine
 short of CPU many searches pass 25 ms, and each of them then started one thread and ended another: no search thread's CPU time
-showed in a 15 s sample. A fixed pool with a semaphore replaced it.
+showed in a 15 s sample. A fixed pool with a semaphore replaced it. That woke threads in turn, and twice for
+some searches, so the lane now counts turns under its queue's own lock and wakes the thread that slept last.
