@@ -52,6 +52,10 @@ Refusing whenever the queue is 25 ms long would turn each collector pause into f
 first. It then keeps shedding until a second has passed with no refusal, or each emptying of the queue would buy another second of
 backlog. In a simulated threefold overload the worker stays over 97% busy and no task waits 100 ms after the first five seconds.
 
+Delay alone misjudges a node that is cold or shares its cores. The demo on two busy cores had 29% of its searches refused, when only eight
+could always wait. Letting 64 cheap searches wait for each thread, and shedding in a network thread only when a round brings 32, brought that
+to 2% (one run of each). We did not repeat the overload runs with these floors.
+
 A search that runs past 25 ms lets another thread take its turn. The first version resized the thread pool for that. On a machine
 short of CPU many searches pass 25 ms, and each of them then started one thread and ended another: no search thread's CPU time
 showed in a 15 s sample. A fixed pool with a semaphore replaced it. That woke threads in turn, and twice for
