@@ -7,6 +7,19 @@
 | The checker | It failed any acknowledgment while a write from 13 s before was unpublished. Stalls of 8 s and 16 s with one publication between them broke that and kept P3, whose 10 s start again at each publication. So an acknowledged write can be unsearchable for about 20 s before the 429s begin | The rule now needs 13 s with no publication at all. Alone, that would pass a primary that kept publishing an old state, so `published_in_turn` lets a write miss only one publication |
 | The checker | `no_crash` failed on seeds 4 and 9. libfaketime was loaded into the launch scripts too, which shared its semaphore, and a restarted node sometimes ended before Java began | Only the JVM gets the library |
 | The checker | `bucket_is_clean` failed on seed 8. The bucket was clean for a moment after 3 s, so the checker stopped the cluster, just as quiet files were being stored again | It also waits for three grace periods with no change in the store |
+| The product | `stalled_primary_refuses` failed on seeds 13 and 20: writes were acknowledged 13 and 15 s into a stall. The 10 s were counted in heartbeats, to leave pauses out, and on a starved machine heartbeats run slow | Real time, from the instant the checkpoint was due. A primary looks for its seal before it refuses |
+| The launcher | Four of ten runs ended on "another program has taken the port". A killed JVM counts as ended while its last threads still hold its sockets | `start` waits for the port |
+
+## By other checks
+
+| Found by | What | Fix |
+|---|---|---|
+| `PausedPrimaryIT` | A primary that woke after a failover answered 429, since it had not published for 15 s | First the heartbeat clock above, which was wrong; now the look for its seal |
+| The simulation | Unfinished multipart uploads of packs were never aborted (23 of 100 schedules) | A pack is always one PUT |
+| Review, then the simulation | A copy deleted old files only after a successful load, so a disk full of them never recovered (18 of 300 schedules) | It also tidies after a failed load |
+| Review | A replica cut off from its primary alone never reported, and pinned objects without bound | It is dropped after 10 minutes |
+| Review | Forgetting a released entry could overwrite a later term's | The higher term is kept |
+| Fuzzing | Shard ids and the catalog's JSON were trusted once their checksum passed | Both are validated |
 
 ## Planted bugs
 

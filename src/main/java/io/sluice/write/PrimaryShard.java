@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class PrimaryShard implements Primary {
     /** About 200 listings. More than that, as after a seller's feed, would keep writes waiting for tens of milliseconds. */
     private static final long FLUSH_UNLOCKED_BYTES = 2 << 20;
+
+    private static final long SEAL_CHECK_MILLIS = 2_000;
 
     private final long term;
     private final LuceneStorage storage;
@@ -114,7 +117,11 @@ final class PrimaryShard implements Primary {
         if (ledger.receipts().isFinished(request.stamp())) {
             return answered(new ShardReply.Unknown("the batch came after its receipt was dropped"));
         }
-        link.admit();
+        try {
+            link.admit();
+        } catch (SluiceException stalled) {
+            return new Turn.Answered(refuseUnlessDeposed(stalled));
+        }
         Mappings.Versioned mapping =
                 host.mappings().atLeast(Math.max(request.mappingVersion(), ledger.mappingVersion()));
         if (mapping == null) return new Turn.NeedsMapping(Map.of());
@@ -129,6 +136,14 @@ final class PrimaryShard implements Primary {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** A primary that wakes from a pause looks stalled too. If it has a successor, the write should go there instead. */
+    private CompletableFuture<ShardReply> refuseUnlessDeposed(SluiceException stalled) {
+        return link.confirm()
+                .thenApply(_ -> true)
+                .completeOnTimeout(true, SEAL_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+                .handle((_, deposed) -> deposed == null ? new ShardReply.Refused(stalled.reason()) : new ShardReply.NotHere());
     }
 
     private CompletableFuture<Void> apply(Batch batch, Stamp stamp, boolean inDoubt, long mappingVersion)

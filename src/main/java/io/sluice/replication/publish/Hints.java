@@ -9,14 +9,12 @@ import io.sluice.runtime.Moment;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Tells a writer's followers about its head, and takes their reports from the replies. */
 final class Hints {
     private final NodeContext node;
     private final Writer writer;
     private final Writer.Listener local;
-    private final AtomicLong heartbeats = new AtomicLong();
 
     Hints(NodeContext node, Writer writer, Writer.Listener local) {
         this.node = node;
@@ -42,12 +40,7 @@ final class Hints {
         while (writer.running()) {
             send(writer.publisher().head());
             node.fibers().sleep(Messages.HEARTBEAT_MILLIS);
-            heartbeats.incrementAndGet();
         }
-    }
-
-    long heartbeats() {
-        return heartbeats.get();
     }
 
     private void send(Head head) {

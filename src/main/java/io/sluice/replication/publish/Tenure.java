@@ -26,7 +26,6 @@ public final class Tenure {
 
     private static final long MOST_UNPUBLISHED_BYTES = 128L << 20;
     private static final long CHORES_EVERY_MILLIS = 1_000;
-    private static final long NOT_PUBLISHING = Long.MAX_VALUE;
 
     private final NodeContext node;
     private final Writer writer;
@@ -39,14 +38,14 @@ public final class Tenure {
     private final Changes changes;
     private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
     private @Nullable PinnedCapture capture;
-    private WriterLog.@Nullable Mark capturedFrom;
+    private volatile WriterLog.@Nullable Mark capturedFrom;
     private long capturedAt;
     private long refreshesAsked;
     private long refreshesDone;
     private boolean releaseAsked;
     private boolean finalCapture;
     private boolean over;
-    private volatile long publishingSince = NOT_PUBLISHING;
+    private volatile long publishDueAt = Long.MAX_VALUE;
 
     Tenure(NodeContext node, Writer writer, Claim claim) {
         this.node = node;
@@ -97,6 +96,7 @@ public final class Tenure {
 
     private void serveOneRound(Primary primary) {
         long due = nextRefreshAt();
+        publishDueAt = Math.max(due, node.now());
         wake.await(Math.min(due - node.now(), CHORES_EVERY_MILLIS));
         writer.checkRunning();
         if (releaseAsked) return;
@@ -129,7 +129,7 @@ public final class Tenure {
 
     private void publishChanges(Primary primary) {
         capturedAt = node.now();
-        publishingSince = writer.awakeMillis();
+        publishDueAt = Math.min(publishDueAt, capturedAt);
         writer.publisher().expect(this);
         // Taken first: a record appended from here on makes a new mark, whether or not the capture has it.
         capturedFrom = writer.log().takeMark(shard);
@@ -139,12 +139,12 @@ public final class Tenure {
         checkpoints.storeLargeFiles(capture.snapshot());
         writer.publisher().publish(this, capture.snapshot());
         capturedFrom = null;
-        publishingSince = NOT_PUBLISHING;
     }
 
-    /** For how long a checkpoint has been on its way. A pause does not count: a primary that wakes should find its seal and pass writes on, not refuse them. Any thread may call it. */
-    long publishingMillis() {
-        return Math.max(0, writer.awakeMillis() - publishingSince);
+    /** For how long a checkpoint with writes in it has been overdue, pauses included. Any thread may call it. */
+    long overdueMillis() {
+        boolean unpublished = capturedFrom != null || writer.log().mark(shard) != null;
+        return unpublished ? Math.max(0, node.now() - publishDueAt) : 0;
     }
 
     void awaitVisible(long seqNo, boolean publishNow) {

@@ -16,7 +16,7 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
             throw SluiceException.rejected(
                     "the blob store is not keeping up with this node's log; retry with back-off");
         }
-        long stalled = tenure.publishingMillis();
+        long stalled = tenure.overdueMillis();
         if (stalled > Freshness.LIMIT_MILLIS) {
             throw SluiceException.rejected("shard " + tenure.shard() + " has not been able to publish for " + stalled
                     + " ms (limit " + Freshness.LIMIT_MILLIS

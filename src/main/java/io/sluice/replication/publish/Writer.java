@@ -10,7 +10,6 @@ import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Stored;
-import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Moment;
 import io.sluice.shard.DeposedException;
@@ -176,11 +175,6 @@ public final class Writer {
 
     List<Tenure> tenures() {
         return List.copyOf(tenures.values());
-    }
-
-    /** A coarse clock that stands still while the process is paused. Any thread may call it. */
-    long awakeMillis() {
-        return hints.heartbeats() * Messages.HEARTBEAT_MILLIS;
     }
 
     long startedAt() {
