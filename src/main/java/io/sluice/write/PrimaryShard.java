@@ -143,7 +143,8 @@ final class PrimaryShard implements Primary {
         return link.confirm()
                 .thenApply(_ -> true)
                 .completeOnTimeout(true, SEAL_CHECK_MILLIS, TimeUnit.MILLISECONDS)
-                .handle((_, deposed) -> deposed == null ? new ShardReply.Refused(stalled.reason()) : new ShardReply.NotHere());
+                .handle((_, deposed) ->
+                        deposed == null ? new ShardReply.Refused(stalled.reason()) : new ShardReply.NotHere());
     }
 
     private CompletableFuture<Void> apply(Batch batch, Stamp stamp, boolean inDoubt, long mappingVersion)
