@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,17 @@ class HighlightTest {
     @AfterAll
     static void close() throws IOException {
         rig.close();
+    }
+
+    @Test
+    void aHitWithTooManyMatchesIsRefused(@TempDir Path root) throws IOException {
+        try (SearchRig large = new SearchRig(root, 1)) {
+            large.load("{'title':'" + "a ".repeat(60_000) + "'}");
+            JsonNode answer = large.node("client")
+                    .request("search", "", "{'query':{'term':{'title':'a'}},'highlight':{'fields':{'title':{}}}}");
+            assertThat(answer.path("status").asInt()).isEqualTo(400);
+            assertThat(answer.at("/error/reason").asText()).contains("too many matches");
+        }
     }
 
     @ParameterizedTest

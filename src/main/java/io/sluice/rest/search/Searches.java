@@ -3,10 +3,8 @@ package io.sluice.rest.search;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.common.Cancellable;
-import io.sluice.common.Json;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
-import io.sluice.common.SourcePaths;
 import io.sluice.common.Token;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
@@ -40,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 /** Turns a request's index names, routing and preference into the shards to search. */
 record Searches(SearchService service, IndexResolver resolver, Sources sources) {
     private static final int DEFAULT_MAX_WINDOW = 10_000;
-    private static final int MAX_LOOKED_UP_BYTES = 1 << 20;
 
     /** A collector reserves room for its whole window at once, so no index setting may go past this. */
     private static final int LARGEST_WINDOW = 1_000_000;
@@ -67,16 +64,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
         return CompletableFuture.allOf(documents.values().toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(_ -> TermsLookup.inline(
                         body,
-                        lookup -> Objects.requireNonNull(documents.get(lookup))
-                                .join()
-                                .map(source -> SourcePaths.values(parseLookedUp(source), lookup.path()))
-                                .orElse(List.of())));
-    }
-
-    private static JsonNode parseLookedUp(byte[] source) {
-        if (source.length <= MAX_LOOKED_UP_BYTES) return Json.parse(source);
-        throw SluiceException.illegalArgument("the document of a terms lookup has " + source.length
-                + " bytes, and the limit is " + MAX_LOOKED_UP_BYTES);
+                        lookup -> Objects.requireNonNull(documents.get(lookup)).join()));
     }
 
     CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body) {

@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class Highlighter {
     private static final int MAX_TEXT_LENGTH = 1_000_000;
 
+    /** For one hit. Long tags around many matches could otherwise fill the heap. */
+    private static final int MAX_MARKED_LENGTH = 4_000_000;
+
+    /** What keeping track of a match is counted as, beside its tags. */
+    private static final int LENGTH_PER_MATCH = 64;
+
     /** Lucene gives each value that has matches as one passage, and {@link Fragments} does the rest. */
     private static final PassageFormatter UNFORMATTED = new PassageFormatter() {
         @Override
@@ -58,6 +64,7 @@ public final class Highlighter {
     public ObjectNode highlight(byte[] source, Runnable check) throws IOException {
         JsonNode tree = Json.parse(source);
         ObjectNode all = Json.object();
+        long markedLength = 0;
         for (Target target : targets.values()) {
             check.run();
             List<String> values = SourcePaths.values(tree, schema.sourcePath(target.field())).stream()
@@ -70,9 +77,17 @@ public final class Highlighter {
                         "a hit's [" + target.field().name() + "] has more than the " + MAX_TEXT_LENGTH
                                 + " characters that can be highlighted");
             }
+            Passage[] matches = matches(target, text);
+            int perMatch = LENGTH_PER_MATCH
+                    + target.options().preTag().length()
+                    + target.options().postTag().length();
+            for (Passage value : matches) markedLength += value.getLength() + (long) perMatch * value.getNumMatches();
+            if (markedLength > MAX_MARKED_LENGTH)
+                throw SluiceException.illegalArgument("a hit has too many matches to highlight, in ["
+                        + target.field().name() + "]");
             boolean whole =
                     target.field().type().equals("keyword") || target.options().fragments() == 0;
-            for (String fragment : new Fragments(text, target.options(), whole).of(matches(target, text)))
+            for (String fragment : new Fragments(text, target.options(), whole).of(matches))
                 all.withArrayProperty(target.field().name()).add(fragment);
         }
         return all;

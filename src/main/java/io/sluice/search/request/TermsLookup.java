@@ -1,13 +1,16 @@
 package io.sluice.search.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
+import io.sluice.common.SourcePaths;
 import io.sluice.search.syntax.Options;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@code terms} query whose values are those of a field in another document. */
 public record TermsLookup(String index, String id, @Nullable String routing, String path) {
     private static final int MAX_PER_SEARCH = 16;
+    private static final int MAX_SOURCE_BYTES = 2 << 20;
 
     /** The lookups in a search body, wherever it holds a query. */
     static List<TermsLookup> in(JsonNode body) {
@@ -25,12 +29,21 @@ public record TermsLookup(String index, String id, @Nullable String routing, Str
         return lookups;
     }
 
-    /** The body with each lookup replaced by its values. */
-    public static SearchBody inline(SearchBody body, Function<TermsLookup, List<JsonNode>> values) {
+    /** The body with each lookup replaced by the values in its document, if that exists. */
+    public static SearchBody inline(SearchBody body, Function<TermsLookup, Optional<byte[]>> sources) {
+        long bytes = body.lookups().stream()
+                .flatMap(lookup -> sources.apply(lookup).stream())
+                .mapToLong(source -> source.length)
+                .sum();
+        if (bytes > MAX_SOURCE_BYTES)
+            throw SluiceException.illegalArgument("the documents of the terms lookups have " + bytes
+                    + " bytes, and the limit is " + MAX_SOURCE_BYTES);
         JsonNode json = Json.parse(body.bytes());
         visit(json, (terms, field) -> {
-            List<JsonNode> found = values.apply(parse(terms.get(field)));
-            terms.putArray(field).addAll(found);
+            TermsLookup lookup = parse(terms.get(field));
+            ArrayNode values = terms.putArray(field);
+            sources.apply(lookup)
+                    .ifPresent(source -> values.addAll(SourcePaths.values(Json.parse(source), lookup.path)));
         });
         return new SearchBody(Json.toBytes(json));
     }

@@ -89,6 +89,9 @@ class SearchIT {
                         .at("/aggregations/f/doc_count")
                         .asInt())
                 .isEqualTo(3);
+        post("node-1", "/shoppers/_doc/a%2Fb?routing=r", "{'notes':'" + "long ".repeat(500_000) + "'}")
+                .ok();
+        assertThat(post("node-2", "/followed/_search", search).status()).isEqualTo(400);
     }
 
     @Test
