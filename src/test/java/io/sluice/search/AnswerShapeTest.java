@@ -35,6 +35,17 @@ class AnswerShapeTest {
         rig.close();
     }
 
+    @Test
+    void collapsedHitsArePagedByTheirField() {
+        String body = "{'collapse':{'field':'brand'},'sort':{'brand':'%s'},'search_after':[%s]}";
+        assertThat(SearchRig.ids(client.search("", body.formatted("asc", "'acme'"))))
+                .containsExactly("2", "3");
+        assertThat(SearchRig.ids(client.search("", body.formatted("desc", "'bolt'"))))
+                .containsExactly("0", "3");
+        assertThat(SearchRig.ids(client.search("", body.formatted("asc", "null"))))
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'terms':{'field':'sold','size':1}} | {'lterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':1,'buckets':[{'key':0,'key_as_string':'false','doc_count':2}]}}

@@ -130,7 +130,14 @@ final class HitFinder {
         keys.add(SortField.FIELD_DOC);
         var collector = new FirstPassGroupingCollector<>(
                 new CollapseKeys(field), new Sort(keys.toArray(SortField[]::new)), request.window());
-        group.scan(plan.hitQuery, collector);
+        group.scan(
+                plan.hitQuery,
+                request.searchAfter().isEmpty()
+                        ? collector
+                        : new AfterValue(
+                                collector,
+                                keys.getFirst(),
+                                plan.sort.getFirst().parse(request.searchAfter().getFirst())));
         List<Hit> hits = new ArrayList<>();
         for (SearchGroup<Object> found :
                 Objects.requireNonNullElse(collector.getTopGroups(0), List.<SearchGroup<Object>>of())) {

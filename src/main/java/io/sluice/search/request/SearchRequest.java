@@ -51,8 +51,10 @@ public record SearchRequest(
             }
             if (from > 0)
                 throw SluiceException.illegalArgument("`from` parameter must be set to 0 when `search_after` is used.");
-            if (collapse != null)
-                throw SluiceException.illegalArgument("cannot use `collapse` in conjunction with `search_after`");
+            // Under any other order, a group that has been shown could come again with a later document.
+            if (collapse != null && (sort.size() > 1 || !sort.getFirst().field().equals(collapse)))
+                throw SluiceException.illegalArgument(
+                        "collapse field and sort field must be the same when use `collapse` in conjunction with `search_after`");
         }
     }
 
