@@ -3,6 +3,7 @@ package io.sluice.write;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Failures;
 import io.sluice.common.SluiceException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -20,6 +21,12 @@ final class ShardQueue {
 
     /** A few seconds of work, so that one hot shard cannot take all of its node's allowance. */
     private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+    /**
+     * On a slow node those bytes are minutes of work. Every request would then outwait {@link WriteRouter#MAX_WAIT}, and be
+     * applied with nobody left to acknowledge it to.
+     */
+    private static final Duration MAX_DELAY = Duration.ofSeconds(5);
 
     private static final int MAX_MAPPING_ROUNDS = 8;
     private static final long MAPPING_TIMEOUT_SECONDS = 10;
@@ -97,6 +104,10 @@ final class ShardQueue {
     }
 
     private CompletableFuture<ShardReply> inTurn(ShardRequest request, Callable<CompletableFuture<ShardReply>> work) {
+        if (turns.delay().compareTo(MAX_DELAY) > 0) {
+            return CompletableFuture.completedFuture(new ShardReply.Refused(
+                    "the shard's primary is over " + MAX_DELAY.toSeconds() + " s behind with its requests"));
+        }
         long cost = request.costBytes();
         if (!queued.tryAcquire(cost))
             return CompletableFuture.completedFuture(new ShardReply.Refused(queued.refusal("the shard's queue")));

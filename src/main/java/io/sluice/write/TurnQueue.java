@@ -1,5 +1,6 @@
 package io.sluice.write;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -13,14 +14,14 @@ final class TurnQueue {
     private final Queue<Task> waiting = new ArrayDeque<>();
     private int freeSlots;
 
-    private record Task(Executor pool, Runnable work) {}
+    private record Task(Executor pool, Runnable work, long queuedNanos) {}
 
     TurnQueue(int slots) {
         freeSlots = slots;
     }
 
     void submit(Executor pool, Runnable work) {
-        Task task = new Task(pool, work);
+        Task task = new Task(pool, work, System.nanoTime());
         synchronized (this) {
             if (freeSlots == 0) {
                 waiting.add(task);
@@ -29,6 +30,12 @@ final class TurnQueue {
             freeSlots--;
         }
         start(task);
+    }
+
+    /** How long the first in line has waited, or zero if none waits. */
+    synchronized Duration delay() {
+        Task first = waiting.peek();
+        return first == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - first.queuedNanos());
     }
 
     private void start(Task task) {

@@ -19,7 +19,7 @@ final class ShardRig implements AutoCloseable {
     final FakeCatalog catalog;
     final LuceneStorage storage;
     private final IndexResources resources = new IndexResources();
-    private final Mappings mappings;
+    final Mappings mappings;
     private final PrimaryMemory memory;
 
     FakeLink link = new FakeLink();
