@@ -8,6 +8,7 @@
 | The checker | `no_crash` failed on seeds 4 and 9. libfaketime was loaded into the launch scripts too, which shared its semaphore, and a restarted node sometimes ended before Java began | Only the JVM gets the library |
 | The checker | `bucket_is_clean` failed on seed 8. The bucket was clean for a moment after 3 s, so the checker stopped the cluster, just as quiet files were being stored again | It also waits for three grace periods with no change in the store |
 | The product | `stalled_primary_refuses` failed on seeds 13 and 20: writes were acknowledged 13 and 15 s into a stall. The 10 s were counted in heartbeats, to leave pauses out, and on a starved machine heartbeats run slow | Real time, from the instant the checkpoint was due. A primary looks for its seal before it refuses |
+| The product | The same rule failed on seed 16 after that fix: a write was taken while an earlier one had been unpublished for 200 s, through a store outage. The 10 s started again with each checkpoint | They run from the oldest unpublished write, which also ends the 20 s case in the first row |
 | The launcher | Four of ten runs ended on "another program has taken the port". A killed JVM counts as ended while its last threads still hold its sockets | `start` waits for the port |
 
 ## By other checks

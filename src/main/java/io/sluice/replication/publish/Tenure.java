@@ -45,7 +45,6 @@ public final class Tenure {
     private boolean releaseAsked;
     private boolean finalCapture;
     private boolean over;
-    private volatile long publishDueAt = Long.MAX_VALUE;
 
     Tenure(NodeContext node, Writer writer, Claim claim) {
         this.node = node;
@@ -96,7 +95,7 @@ public final class Tenure {
 
     private void serveOneRound(Primary primary) {
         long due = nextRefreshAt();
-        publishDueAt = Math.max(due, node.now());
+
         wake.await(Math.min(due - node.now(), CHORES_EVERY_MILLIS));
         writer.checkRunning();
         if (releaseAsked) return;
@@ -122,14 +121,20 @@ public final class Tenure {
 
     /** A writer's shards refresh at the same instants, so that they share a pack. */
     private long nextRefreshAt() {
-        long interval = node.host().refreshIntervalMillis(shard);
-        if (interval <= 0 || interval > LONGEST_UNPUBLISHED_MILLIS) return capturedAt + LONGEST_UNPUBLISHED_MILLIS;
+        long interval = refreshMillis();
+        if (interval == LONGEST_UNPUBLISHED_MILLIS) return capturedAt + interval;
         return capturedAt + interval - (capturedAt - writer.startedAt()) % interval;
+    }
+
+    /** Any thread may call it. */
+    long refreshMillis() {
+        long interval = node.host().refreshIntervalMillis(shard);
+        return interval <= 0 ? LONGEST_UNPUBLISHED_MILLIS : Math.min(interval, LONGEST_UNPUBLISHED_MILLIS);
     }
 
     private void publishChanges(Primary primary) {
         capturedAt = node.now();
-        publishDueAt = Math.min(publishDueAt, capturedAt);
+
         writer.publisher().expect(this);
         // Taken first: a record appended from here on makes a new mark, whether or not the capture has it.
         capturedFrom = writer.log().takeMark(shard);
@@ -141,10 +146,11 @@ public final class Tenure {
         capturedFrom = null;
     }
 
-    /** For how long a checkpoint with writes in it has been overdue, pauses included. Any thread may call it. */
+    /** For how long the oldest unpublished write has been overdue, pauses included. Any thread may call it. */
     long overdueMillis() {
-        boolean unpublished = capturedFrom != null || writer.log().mark(shard) != null;
-        return unpublished ? Math.max(0, node.now() - publishDueAt) : 0;
+        WriterLog.Mark oldest = capturedFrom;
+        if (oldest == null) oldest = writer.log().mark(shard);
+        return oldest == null ? 0 : node.now() - oldest.dueAt();
     }
 
     void awaitVisible(long seqNo, boolean publishNow) {

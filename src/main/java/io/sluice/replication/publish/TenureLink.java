@@ -26,7 +26,7 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
 
     @Override
     public CompletableFuture<Void> append(byte[] record) {
-        return writer.log().append(tenure.shard(), tenure.term(), record);
+        return writer.log().append(tenure.shard(), tenure.term(), record, fibers.millis() + tenure.refreshMillis());
     }
 
     @Override

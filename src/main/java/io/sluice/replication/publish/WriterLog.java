@@ -33,8 +33,8 @@ final class WriterLog {
 
     private static final long MAX_BACKLOG_BYTES = 64L << 20;
 
-    /** Where a shard's unpublished records begin. */
-    record Mark(long slot, long bytesBefore) {}
+    /** Where a shard's unpublished records begin, and by when the first of them should be published. */
+    record Mark(long slot, long bytesBefore, long dueAt) {}
 
     private static final class Slot {
         final long number;
@@ -73,9 +73,9 @@ final class WriterLog {
         this.wake = new Signal(node.fibers());
     }
 
-    synchronized CompletableFuture<Void> append(ShardId shard, long term, byte[] payload) {
+    synchronized CompletableFuture<Void> append(ShardId shard, long term, byte[] payload, long dueAt) {
         if (!ended) {
-            marks.putIfAbsent(shard, new Mark(open.number, appendedBytes));
+            marks.putIfAbsent(shard, new Mark(open.number, appendedBytes, dueAt));
             open.items.add(new LogSlot.Item(shard, term, payload));
             open.bytes += payload.length;
             appendedBytes += payload.length;
