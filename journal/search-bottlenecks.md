@@ -81,3 +81,10 @@ equally behind, and it did not apply to `_local`. The new rule has a unit test, 
   words less than once a second. Fewer small segments would help more, at a cost to the writer.
 - Searching on the network thread would save two hand-offs. It was not tried, since one page fault would then stall every connection of that thread.
 - A node with five cores needs about 30 s of traffic to compile all this, and minutes if the cores are shared. Nothing warms the search path before the first request.
+
+## The comparison's first steps were badly chosen
+
+We guessed that OpenSearch would carry about 3,500 searches/s on 12 cores and Sluice 24,000, and started there. Both guesses were about three times too high.
+Updates alone took 7 to 8 of OpenSearch's cores, each overloaded step took a minute to drain, and its steps ran out before they came down to its limit.
+Start it near 500/s and climb. Sluice answered 15,000/s with its cores full but kept its tails only to about 9,000/s. Why they grow at 70 to 80% of
+the cores has not been profiled; five JVMs compete for them, and one node holds a third of the replicas.
