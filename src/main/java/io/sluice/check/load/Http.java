@@ -12,8 +12,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Times a request. It never sends a write twice, and never throws: a failure is a status. */
@@ -78,12 +83,11 @@ public final class Http {
     public Answer send(String method, String path, String body) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path.replace("|", "%7C")))
                 .method(method, body.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(body))
-                .header("Content-Type", "application/json")
-                .timeout(patience);
+                .header("Content-Type", "application/json");
         if (session.authorization() != null) request.header("Authorization", session.authorization());
         long start = HistoryFile.now();
         try {
-            var response = session.client().send(request.build(), BodyHandlers.ofByteArray());
+            var response = exchange(request.build());
             long end = HistoryFile.now();
             JsonNode json = Json.MAPPER.readTree(response.body());
             return new Answer(new Call(name, start, end, response.statusCode(), error(json)), json);
@@ -91,6 +95,20 @@ public final class Http {
             if (e instanceof InterruptedException) Thread.currentThread().interrupt();
             int status = e instanceof ConnectException ? Event.NOT_SENT : Event.NO_ANSWER;
             return new Answer(new Call(name, start, HistoryFile.now(), status, e.toString()), Json.object());
+        }
+    }
+
+    /** The limit covers the body too, since a machine that loses power in the middle of one closes no connection. */
+    private HttpResponse<byte[]> exchange(HttpRequest request) throws IOException, InterruptedException {
+        var response = session.client().sendAsync(request, BodyHandlers.ofByteArray());
+        try {
+            return response.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            throw new HttpTimeoutException("no whole answer in " + patience.toSeconds() + " s");
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+        } finally {
+            response.cancel(true);
         }
     }
 

@@ -1,0 +1,33 @@
+package io.sluice.check.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.check.history.Event;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpTest {
+    @Test
+    void anAnswerThatStopsHalfwayIsInDoubtAndARefusedConnectionIsNot() throws IOException {
+        Http http;
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            http = new Http("node", "http://127.0.0.1:" + server.getLocalPort(), Duration.ofSeconds(2));
+            var answer = CompletableFuture.supplyAsync(() -> http.get("/"));
+            try (Socket socket = server.accept()) {
+                assertThat(socket.getInputStream().read()).isPositive();
+                socket.getOutputStream()
+                        .write("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{".getBytes(StandardCharsets.UTF_8));
+                assertThat(answer.join().call().status()).isEqualTo(Event.NO_ANSWER);
+            }
+        }
+        assertThat(http.get("/").call().status()).isEqualTo(Event.NOT_SENT);
+    }
+}
