@@ -12,3 +12,5 @@ Figures from the commits just before it, at 1/25 scale with no cap, 12 nodes and
 | Cold, 60 s, load average over 100 (`2642019`) | 0 | 1.52 s | 407 ms | 60 | 8.7 s, and 2.5% refused |
 
 The demo took 44 s. The cold run is the lesson: twelve new JVMs on shared cores need about a minute before they carry 3,200 searches a second.
+
+[docs/steady-state.md](../docs/steady-state.md#with-all-the-searches-against-the-baseline) has its figures on a quiet machine, beside a later commit's.

@@ -20,6 +20,7 @@
 | Review, then the simulation | A copy deleted old files only after a successful load, so a disk full of them never recovered (18 of 300 schedules) | It also tidies after a failed load |
 | Review | A replica cut off from its primary alone never reported, and pinned objects without bound | It is dropped after 10 minutes |
 | Review | Forgetting a released entry could overwrite a later term's | The higher term is kept |
+| `LaggingReplicaIT` | Its forced merge once took over 90 s on a loaded machine. We believe, but did not prove, that a refresh split the set-up's bulk into packs, so that the slow replica stayed healthy and merges waited for it | The set-up holds refreshes back, and asserts that the replica is fetching a segment object |
 | Fuzzing | Shard ids and the catalog's JSON were trusted once their checksum passed | Both are validated |
 
 ## Planted bugs

@@ -26,9 +26,9 @@ final class BadDiskIT {
         String primary = shop.primary();
         String replica = shop.replicas().getFirst();
         // A periodic refresh in the middle of a bulk would split its segment.
-        setRefreshInterval("1h");
+        shop.setRefreshInterval("1h");
         for (int i = 0; i < 4; i++) shop.writeMegabytes(primary, 9, "true");
-        setRefreshInterval("1s");
+        shop.setRefreshInterval("1s");
 
         cluster.kill(replica);
         List<Path> segments = largeFiles(replica);
@@ -65,14 +65,6 @@ final class BadDiskIT {
 
         limitFileSize(full, "unlimited");
         shop.awaitCompleteOn(cluster.nodeNames());
-    }
-
-    private void setRefreshInterval(String interval) {
-        assertThat(cluster.call("PUT", "/shop/_settings", "{\"refresh_interval\": \"" + interval + "\"}")
-                        .ok()
-                        .path("acknowledged")
-                        .asBoolean())
-                .isTrue();
     }
 
     /** Writes past the limit fail as they do on a full disk, and this needs no privileges. */

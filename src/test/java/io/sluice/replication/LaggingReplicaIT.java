@@ -25,13 +25,16 @@ final class LaggingReplicaIT {
         shop.write(primary, "true");
         cluster.storeFaults("""
                 {"clients": ["%s"], "methods": ["GET"], "keyPattern": "/segments/", "bytesPerSecond": 20000}""".formatted(slow));
+        // A periodic refresh would split the bulk into parts small enough for packs, which are not slowed.
+        shop.setRefreshInterval("1h");
         shop.writeMegabytes(primary, 12, "true");
+        shop.setRefreshInterval("1s");
         Manifest fetching = shop.manifest();
         List<String> itsObjects = fetching.files().stream()
                 .filter(file -> file.file().length() > 1_000_000)
                 .map(StoredFile::key)
                 .toList();
-        assertThat(itsObjects).isNotEmpty();
+        assertThat(itsObjects).isNotEmpty().noneMatch(Keys::isPack);
 
         for (int i = 0; i < 200; i++) shop.write(primary, "true");
         assertThat(shop.manifest().id().number())

@@ -40,6 +40,14 @@ final class Shop {
                  "mappings": {"dynamic": false, "properties": {}}}""".formatted(replicas));
     }
 
+    void setRefreshInterval(String interval) {
+        assertThat(cluster.call("PUT", "/shop/_settings", "{\"refresh_interval\": \"" + interval + "\"}")
+                        .ok()
+                        .path("acknowledged")
+                        .asBoolean())
+                .isTrue();
+    }
+
     String primary() {
         return cluster.primaryOf("shop", 0);
     }
