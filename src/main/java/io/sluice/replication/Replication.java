@@ -126,6 +126,6 @@ public final class Replication {
     /** An idle writer makes no request that could meet its seal, so it learns of it from this node's copies. */
     private void onSealed(String sealed) {
         Writer running = runningWriter();
-        if (running != null && running.id().equals(sealed)) running.end("its head is sealed");
+        if (running != null && running.id().equals(sealed)) running.onSealed("head");
     }
 }

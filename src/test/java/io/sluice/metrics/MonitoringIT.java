@@ -89,11 +89,12 @@ class MonitoringIT {
     @Test
     void aFencedWriterIsCounted() {
         String old = CLUSTER.primaryOf("items", 0);
-        CLUSTER.storeFaults(
-                "{\"clients\": [\"%s\"], \"methods\": [\"PUT\"], \"keyPattern\": \"/head$\", \"hold\": true}"
-                        .formatted(old));
+        // A head may be written for other reasons, but the one after a pack names a new manifest.
+        holdPuts(old, "/packs/");
         CLUSTER.callOn(old, "PUT", "/items/_doc/early", "{}").ok();
-        eventually(() -> assertThat(CLUSTER.storeStats().path("held")).isNotEmpty());
+        awaitHeld("/packs/");
+        holdPuts(old, "/head");
+        awaitHeld("/head");
         CLUSTER.pause(old);
         String other = CLUSTER.nodeNames().stream()
                 .filter(name -> !name.equals(old))
@@ -128,6 +129,16 @@ class MonitoringIT {
         eventually(() -> assertThat(scrape("node-1")).anyMatch(line -> line.contains("index=\"brief\"")));
         CLUSTER.call("DELETE", "/brief", "").ok();
         eventually(() -> assertThat(scrape("node-1")).noneMatch(line -> line.contains("index=\"brief\"")));
+    }
+
+    private static void holdPuts(String node, String keyPart) {
+        CLUSTER.storeFaults("{\"clients\": [\"%s\"], \"methods\": [\"PUT\"], \"keyPattern\": \"%s\", \"hold\": true}"
+                .formatted(node, keyPart));
+    }
+
+    private static void awaitHeld(String keyPart) {
+        eventually(() -> assertThat(CLUSTER.storeStats().path("held").findValuesAsText("key"))
+                .anyMatch(key -> key.contains(keyPart)));
     }
 
     private static void checkPage(String via, String cutOff) throws Exception {

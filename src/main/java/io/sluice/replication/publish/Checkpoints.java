@@ -86,6 +86,11 @@ final class Checkpoints {
         return published;
     }
 
+    /** Whether a manifest is stored that no head is known to name. */
+    boolean hasUnpublished() {
+        return staged != null;
+    }
+
     /** What the next head should name. */
     @Nullable
     Staged newest() {

@@ -135,7 +135,7 @@ final class Publisher {
         long sinceHead = node.now() - headAt;
         boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
         for (Tenure tenure : writer.tenures()) {
-            if (hasUnpublishedManifest(tenure)) return true;
+            if (tenure.checkpoints().hasUnpublished()) return true;
             Head.Entry stored = head().entry(tenure.shard(), tenure.term());
             if (stored == null || stored.released()) continue;
             if (tenure.roster().needsPublishing() || (!mayWait && tenure.differsFrom(stored))) return true;
@@ -144,11 +144,6 @@ final class Publisher {
         return !mayWait
                 && (!forgottenTerms.isEmpty()
                         || slotsFreed >= (sinceHead > node.cleanupGraceMillis() ? 1 : IDLE_SLOTS));
-    }
-
-    private static boolean hasUnpublishedManifest(Tenure tenure) {
-        return !Objects.equals(
-                tenure.checkpoints().newest(), tenure.checkpoints().published());
     }
 
     private void publishRound() {
@@ -174,9 +169,7 @@ final class Publisher {
         Moment sentAt = Moment.now(node.fibers());
         if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged())
                 instanceof Requests.Outcome.Won won)) {
-            writer.onFenced(proposed.keySet().stream()
-                    .filter(Publisher::hasUnpublishedManifest)
-                    .count());
+            writer.onSealed("head");
             return;
         }
         head = new Stored<>(next, won.etag());

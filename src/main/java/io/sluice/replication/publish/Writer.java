@@ -56,7 +56,7 @@ public final class Writer {
         this.id = head.value().writer();
         this.startedAt = node.now();
         Requests requests = node.bucket().requests(Priority.URGENT, this::running);
-        this.log = new WriterLog(node, id, requests, () -> end("its log is sealed"));
+        this.log = new WriterLog(node, id, requests, () -> onSealed("log"));
         this.hints = new Hints(node, this, listener);
         this.publisher = new Publisher(node, this, hints, requests, head);
         this.cleanup = new WriterCleanup(node, this);
@@ -151,10 +151,13 @@ public final class Writer {
                         .orElse(0));
     }
 
-    /** The store refused a head that would have published this many manifests. */
-    void onFenced(long manifests) {
-        fencedManifests += manifests;
-        end("its head is sealed");
+    /** Ends on meeting a seal. Whichever fiber meets one first, the same manifests are left unpublished. */
+    public void onSealed(String object) {
+        if (!running) return;
+        fencedManifests = tenures.values().stream()
+                .filter(tenure -> tenure.checkpoints().hasUnpublished())
+                .count();
+        end("its " + object + " is sealed");
     }
 
     /** The layout changed, which may add or drop copies. */
