@@ -82,7 +82,9 @@ public final class CheckCommand implements Callable<Integer> {
                 Rig rig = new Rig(directory, history)) {
             run(rig, history, ports == null ? port : ports.first());
             awaitCleanup(rig, history, limits);
-            ExtractCommand.extract(List.of(rig.journal()), store);
+            try (HistoryFile stored = new HistoryFile(store)) {
+                StoreJournal.read(rig.journal()).forEach(stored::add);
+            }
         }
         Verdict verdict = Judge.judge(HistoryFile.read(List.of(clients, store)), limits);
         if (verdict.result() == Verdict.Result.PASS) IOUtils.rm(directory.resolve("data"));
@@ -127,7 +129,7 @@ public final class CheckCommand implements Callable<Integer> {
     /** A bucket can be clean for a moment and then not, since files are stored again after two grace periods. */
     private static boolean isCleanAndAtRest(Rig rig, Limits limits) throws IOException {
         long restingSince = HistoryFile.now() - RESTING_GRACE_PERIODS * limits.grace();
-        List<Event> events = StoreJournal.read(List.of(rig.journal()));
+        List<Event> events = StoreJournal.read(rig.journal());
         return events.stream().noneMatch(event -> event instanceof Event.Stored stored && stored.time() > restingSince)
                 && Judge.garbage(events, limits).isEmpty()
                 && rig.unfinishedUploads() == 0;

@@ -1,6 +1,7 @@
 package io.sluice.check;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.check.history.Event;
 import io.sluice.check.history.HistoryFile;
 import io.sluice.check.judge.Judge;
 import io.sluice.check.judge.Limits;
@@ -9,6 +10,7 @@ import io.sluice.common.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -34,7 +36,10 @@ final class JudgeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Verdict verdict = Judge.judge(HistoryFile.read(records), Limits.of(tolerance, grace));
+        List<Event> events = HistoryFile.read(records);
+        // Interleaves the members of the store. The sort is stable, so all else stays in its order.
+        events.sort(Comparator.comparingLong(event -> event instanceof Event.Stored stored ? stored.time() : 0));
+        Verdict verdict = Judge.judge(events, Limits.of(tolerance, grace));
         return report(verdict, Json.object().put("clock_tolerance_ms", tolerance.toMillis()));
     }
 

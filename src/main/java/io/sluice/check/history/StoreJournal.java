@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,38 +22,54 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the store's journal into events, decoding objects as docs/stored-formats.md and write-formats.md say. */
 public final class StoreJournal {
     private static final int ENVELOPE_BYTES = 4;
     private static final int FORMAT = 1;
+    private static final int LARGEST_MANIFEST_BYTES = 1 << 20;
 
     private record Pointer(CheckpointId checkpoint, String key, long manifestOffset, int manifestLength) {}
 
-    private final List<Event> events = new ArrayList<>();
+    private final Consumer<Event> events;
+    private final boolean deletesBodies;
     private final Map<String, JsonNode> bundles = new HashMap<>();
     private final Set<Pointer> seen = new HashSet<>();
+    private final ByteArrayOutputStream unfinishedLine = new ByteArrayOutputStream();
 
-    private StoreJournal() {}
+    /** @param deletesBodies whether to delete each kept body once no later line can need it */
+    public StoreJournal(Consumer<Event> events, boolean deletesBodies) {
+        this.events = events;
+        this.deletesBodies = deletesBodies;
+    }
 
-    /** Takes the journal of every member of the store, written with {@code --journal-bodies}. */
-    public static List<Event> read(List<Path> journals) throws IOException {
-        List<JsonNode> lines = new ArrayList<>();
-        for (Path journal : journals) {
-            String text = Files.readString(journal);
-            // The store may be in the middle of the last line.
-            for (String line :
-                    text.substring(0, text.lastIndexOf('\n') + 1).lines().toList())
-                lines.add(Json.MAPPER.readTree(line));
+    /** Takes a journal written with {@code --journal-bodies}. */
+    public static List<Event> read(Path journal) throws IOException {
+        List<Event> events = new ArrayList<>();
+        try (InputStream in = Files.newInputStream(journal)) {
+            new StoreJournal(events::add, false).readOn(in);
         }
-        if (journals.size() > 1)
-            lines.sort(Comparator.comparingLong(line -> line.path("timeMs").asLong()));
-        StoreJournal journal = new StoreJournal();
-        for (JsonNode line : lines) {
-            if (line.path("outcome").asText().equals("applied")) journal.add(line);
+        return events;
+    }
+
+    /** Reads to the present end. The store may be in the middle of the last line, which the next call completes. */
+    public void readOn(InputStream journal) throws IOException {
+        byte[] chunk = new byte[1 << 16];
+        for (int count; (count = journal.read(chunk)) > 0; ) {
+            int start = 0;
+            for (int at = 0; at < count; at++) {
+                if (chunk[at] != '\n') continue;
+                unfinishedLine.write(chunk, start, at - start);
+                JsonNode line = Json.MAPPER.readTree(unfinishedLine.toByteArray());
+                unfinishedLine.reset();
+                start = at + 1;
+                if (line.path("outcome").asText().equals("applied")) add(line);
+            }
+            unfinishedLine.write(chunk, start, count - start);
         }
-        return journal.events;
     }
 
     private void add(JsonNode line) throws IOException {
@@ -62,7 +77,8 @@ public final class StoreJournal {
         String key = line.path("key").asText();
         String[] parts = key.split("/", -1);
         if (line.path("op").asText().equals("delete")) {
-            events.add(new Event.Delete(time, key, line.path("client").asText()));
+            events.accept(new Event.Delete(time, key, line.path("client").asText()));
+            discard(bundles.remove(key));
             return;
         }
         switch (parts.length < 3 ? "" : parts[2]) {
@@ -70,13 +86,33 @@ public final class StoreJournal {
             case "owner" -> addOwner(time, key, parts[1], open(line, 'O'));
             case "log" -> {
                 Decoder in = open(line, 'L');
-                events.add(new Event.Slot(
+                events.accept(new Event.Slot(
                         time, key, parts[1], Long.parseLong(parts[3]), in.flag(), in.list(StoreJournal::logged)));
             }
             default -> {
-                bundles.put(key, line);
-                events.add(new Event.Put(time, key));
+                discard(bundles.put(key, line));
+                events.accept(new Event.Put(time, key));
+                if (key.contains("/segments/")) addLastManifest(key, line);
+                return;
             }
+        }
+        discard(line);
+    }
+
+    private void discard(@Nullable JsonNode line) throws IOException {
+        if (line == null || !deletesBodies) return;
+        for (JsonNode name : line.path("bodyFiles")) Files.deleteIfExists(Path.of(name.asText()));
+    }
+
+    /** A quiet shard's manifest ends an object of its own. The head that names it may be on another member of the store. */
+    private void addLastManifest(String key, JsonNode line) throws IOException {
+        long length = line.path("length").asLong();
+        int tailLength = (int) Math.min(length, LARGEST_MANIFEST_BYTES);
+        byte[] tail = body(line, length - tailLength, tailLength);
+        for (int from = tailLength - ENVELOPE_BYTES - Integer.BYTES; from >= 0; from--) {
+            if (!isObject(tail, from, 'M')) continue;
+            addManifest(key, Arrays.copyOfRange(tail, from, tailLength));
+            return;
         }
     }
 
@@ -84,7 +120,7 @@ public final class StoreJournal {
         long term = in.number();
         String writer = in.string();
         CheckpointId base = in.flag() ? pointer(in).checkpoint() : CheckpointId.NONE;
-        events.add(new Event.Owner(time, key, shard, term, writer, base));
+        events.accept(new Event.Owner(time, key, shard, term, writer, base));
     }
 
     private void addHead(long time, String key, Decoder in) throws IOException {
@@ -104,21 +140,25 @@ public final class StoreJournal {
             var _ = in.list(StoreJournal::keysOfFiles); // merges to fetch ahead
             if (seen.add(pointer)) addManifest(pointer);
         }
-        events.add(new Event.Head(time, key, writer, counter, sealed, entries));
+        events.accept(new Event.Head(time, key, writer, counter, sealed, entries));
     }
 
     /** A manifest that was never stored gives no event, which the judge notices. */
     private void addManifest(Pointer pointer) throws IOException {
         JsonNode bundle = bundles.get(pointer.key());
-        if (bundle == null) return;
-        Decoder in = open(body(bundle, pointer.manifestOffset(), pointer.manifestLength()), 'M', pointer.key());
+        if (bundle != null)
+            addManifest(pointer.key(), body(bundle, pointer.manifestOffset(), pointer.manifestLength()));
+    }
+
+    private void addManifest(String key, byte[] manifest) {
+        Decoder in = open(manifest, 'M', key);
         String shard = shard(in);
         CheckpointId checkpoint = new CheckpointId(in.number(), in.number());
         SortedSet<String> keys = new TreeSet<>(keysOfFiles(in));
-        keys.add(pointer.key());
+        keys.add(key);
         var _ = in.bytes(); // reader state
         var _ = in.bytes(); // writer state
-        events.add(new Event.Manifest(shard, checkpoint, in.number() - 1, List.copyOf(keys)));
+        events.accept(new Event.Manifest(shard, checkpoint, in.number() - 1, List.copyOf(keys)));
     }
 
     private static Logged logged(Decoder slot) {
@@ -178,15 +218,19 @@ public final class StoreJournal {
     }
 
     private static Decoder open(byte[] object, char kind, String key) {
-        int end = object.length - Integer.BYTES;
-        CRC32C checksum = new CRC32C();
-        checksum.update(object, 0, end);
-        byte[] envelope = {'S', 'L', (byte) kind, FORMAT};
-        if (!Arrays.equals(object, 0, ENVELOPE_BYTES, envelope, 0, ENVELOPE_BYTES)
-                || ByteBuffer.wrap(object).getInt(end) != (int) checksum.getValue()) {
+        if (!isObject(object, 0, kind))
             throw new IllegalStateException(key + " does not hold a valid object of kind " + kind);
-        }
-        return new Decoder(object, ENVELOPE_BYTES, end - ENVELOPE_BYTES);
+        return new Decoder(object, ENVELOPE_BYTES, object.length - Integer.BYTES - ENVELOPE_BYTES);
+    }
+
+    /** Whether the bytes from there on are an envelope of that kind, with the right checksum. */
+    private static boolean isObject(byte[] bytes, int from, char kind) {
+        if (bytes[from] != 'S' || bytes[from + 1] != 'L' || bytes[from + 2] != kind || bytes[from + 3] != FORMAT)
+            return false;
+        int end = bytes.length - Integer.BYTES;
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, from, end - from);
+        return ByteBuffer.wrap(bytes).getInt(end) == (int) checksum.getValue();
     }
 
     private static byte[] body(JsonNode line, long offset, int length) throws IOException {
