@@ -111,6 +111,13 @@ public final class Copy {
         return source;
     }
 
+    /** Most entries of a head are those of the head before it, and need wake nobody. */
+    void onEntry(Head head, Head.Entry entry) {
+        boolean known = entry.equals(source.entry());
+        source.onEntry(head, entry);
+        if (!known) aimAt(entry.checkpoint());
+    }
+
     /** Learns of a published checkpoint. */
     void aimAt(Pointer checkpoint) {
         if (checkpoint.id().isAfter(latestId())) {

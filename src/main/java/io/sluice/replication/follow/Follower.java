@@ -148,9 +148,7 @@ public final class Follower {
         fetchSlices(head, concerned);
         for (Copy copy : concerned) {
             Head.Entry entry = head.entry(copy.shard());
-            if (entry == null) continue;
-            copy.source().onEntry(head, entry);
-            copy.aimAt(entry.checkpoint());
+            if (entry != null) copy.onEntry(head, entry);
         }
         if (head.sealed()) onSealed.accept(head.writer());
     }

@@ -108,10 +108,7 @@ final class Checkpoints {
     Staged writeInto(Bundle bundle, Snapshot snapshot) {
         long sliceStart = bundle.length();
         places.add(bundle.addFiles(storage, places.unplaced(snapshot.files())), node.now());
-        merges.forgetUsed(snapshot);
-        places.keepOnly(Stream.concat(
-                snapshot.files().stream(),
-                merges.pending().stream().flatMap(List::stream).map(StoredFile::file)));
+        forgetPlacesBeyond(snapshot);
         CheckpointId id = new CheckpointId(
                 term, published == null ? 1 : published.pointer().id().number() + 1);
         Manifest manifest = new Manifest(
@@ -131,8 +128,17 @@ final class Checkpoints {
         stage(objects.store(Priority.URGENT, bundle -> writeInto(bundle, snapshot)));
     }
 
+    /** Heads name a merge as pending until they can name the checkpoint that uses it, or replicas would drop it. */
     void stage(Staged stored) {
         staged = stored;
+        merges.forgetUsed(stored.manifest().snapshot());
+        forgetPlacesBeyond(stored.manifest().snapshot());
+    }
+
+    private void forgetPlacesBeyond(Snapshot snapshot) {
+        places.keepOnly(Stream.concat(
+                snapshot.files().stream(),
+                merges.pending().stream().flatMap(List::stream).map(StoredFile::file)));
     }
 
     void onPublished(String writer) {

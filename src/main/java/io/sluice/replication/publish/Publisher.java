@@ -3,7 +3,6 @@ package io.sluice.replication.publish;
 import io.sluice.blob.Hedging;
 import io.sluice.blob.Requests;
 import io.sluice.common.ShardId;
-import io.sluice.format.Bundle;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
@@ -13,9 +12,7 @@ import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
-import io.sluice.shard.Snapshot;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,13 +23,10 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
- * The one fiber that writes a writer's head. Each round stores the snapshots that are ready in shared packs, and then
- * replaces the head on the condition that nobody has sealed it.
+ * The one fiber that writes a writer's head. Each round names the checkpoints that have been stored since the last, on
+ * the condition that nobody has sealed the head.
  */
 final class Publisher {
-
-    /** How long shards that are ready wait for one that began to flush with them. After that it joins a later pack. */
-    private static final long LINGER_MILLIS = 120;
 
     private static final long CHORES_EVERY_MILLIS = 500;
 
@@ -45,25 +39,18 @@ final class Publisher {
     private final NodeContext node;
     private final Writer writer;
     private final Hints hints;
-    private final Requests packRequests;
     private final Requests headRequests;
     private final Signal wake;
     private final Changes changes;
-    private final Map<Tenure, Long> flushingSince = new LinkedHashMap<>();
-    private final Map<Tenure, Snapshot> ready = new LinkedHashMap<>();
     private final Map<ShardId, Long> forgottenTerms = new HashMap<>();
     private Stored<Head> head;
     private long headAt;
-    private long readySince;
-    private long packsWritten;
     private long packsPublished;
 
     Publisher(NodeContext node, Writer writer, Hints hints, Requests requests, Stored<Head> created) {
         this.node = node;
         this.writer = writer;
         this.hints = hints;
-        // Few requests lie between a write and its replicas, and freshness is the sum of their tails.
-        this.packRequests = requests.hedged(new Hedging(0.1));
         this.headRequests = requests.hedged(new Hedging(0.1));
         this.wake = new Signal(node.fibers());
         this.changes = new Changes(node.fibers());
@@ -80,23 +67,10 @@ final class Publisher {
         return packsPublished;
     }
 
-    /** Announces a snapshot, so that others wait a little for it. */
-    void expect(Tenure tenure) {
-        flushingSince.put(tenure, node.now());
-    }
-
-    /** Returns once the snapshot is published. */
-    void publish(Tenure tenure, Snapshot snapshot) {
-        flushingSince.remove(tenure);
-        if (ready.isEmpty()) readySince = node.now();
-        ready.put(tenure, snapshot);
-        publishStaged(tenure);
-    }
-
     /** Returns once the tenure's next checkpoint is published. */
-    void publishStaged(Tenure tenure) {
+    void awaitNextCheckpoint(Tenure tenure) {
         Checkpoints.Staged before = tenure.checkpoints().published();
-        wake.raise();
+        if (tenure.checkpoints().hasUnpublished()) wake.raise();
         BooleanSupplier done =
                 () -> !Objects.equals(before, tenure.checkpoints().published());
         changes.await(() -> !writer.running() || done.getAsBoolean(), Fibers.FOREVER);
@@ -115,20 +89,10 @@ final class Publisher {
 
     void run() {
         while (writer.running()) {
-            long linger = lingerMillis();
-            if (linger > 0) {
-                wake.await(linger);
-                continue;
-            }
             writer.tenures().forEach(Tenure::review);
-            if (!ready.isEmpty() || headIsDue()) publishRound();
+            if (headIsDue()) publishRound();
             else wake.await(CHORES_EVERY_MILLIS);
         }
-    }
-
-    private long lingerMillis() {
-        if (ready.isEmpty() || flushingSince.isEmpty()) return 0;
-        return Math.min(readySince, Collections.max(flushingSince.values())) + LINGER_MILLIS - node.now();
     }
 
     private boolean headIsDue() {
@@ -147,7 +111,6 @@ final class Publisher {
     }
 
     private void publishRound() {
-        storePacks();
         Map<Tenure, Head.Entry> proposed = new LinkedHashMap<>();
         SortedMap<ShardId, Head.Entry> entries = new TreeMap<>();
         for (Head.Entry old : head().entries()) {
@@ -165,7 +128,9 @@ final class Publisher {
             manifests.add(Objects.requireNonNull(tenure.checkpoints().newest()).manifest());
         }
         Head next = head().next(logStart(), List.copyOf(entries.values()));
-        if (packsWritten > packsPublished) hints.announcePacks(next);
+        long packsNamed = writer.packer().firstUnstagedPack();
+        if (proposed.keySet().stream().anyMatch(tenure -> tenure.checkpoints().hasUnpublished()))
+            hints.announcePacks(next);
         Moment sentAt = Moment.now(node.fibers());
         if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged())
                 instanceof Requests.Outcome.Won won)) {
@@ -174,28 +139,10 @@ final class Publisher {
         }
         head = new Stored<>(next, won.etag());
         headAt = node.now();
-        packsPublished = packsWritten;
+        packsPublished = packsNamed;
         proposed.forEach(Tenure::onPublished);
         hints.announceHead(next, manifests, sentAt);
         changes.announce();
-    }
-
-    private void storePacks() {
-        List<Bundle> packs = new ArrayList<>();
-        Map<Tenure, Checkpoints.Staged> written = new LinkedHashMap<>();
-        // In the order of shards, so that a node that follows only some of them tends to find those together.
-        for (Tenure tenure : writer.tenures()) {
-            Snapshot snapshot = ready.remove(tenure);
-            if (snapshot == null) continue;
-            if (packs.isEmpty() || packs.getLast().length() >= node.packBytes())
-                packs.add(new Bundle(Keys.pack(writer.id(), packsWritten++)));
-            written.put(tenure, tenure.checkpoints().writeInto(packs.getLast(), snapshot));
-        }
-        node.fibers()
-                .awaitAll(packs.stream()
-                        .map(pack -> node.fibers().run(() -> pack.upload(packRequests)))
-                        .toList());
-        written.forEach((tenure, staged) -> tenure.checkpoints().stage(staged));
     }
 
     /**

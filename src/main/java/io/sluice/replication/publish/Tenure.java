@@ -111,7 +111,7 @@ public final class Tenure {
             if (forced) node.fibers().await(writer.log().confirm());
             if (!changed && checkpoints.pinsOldObjects()) {
                 checkpoints.stageAlone(Objects.requireNonNull(capture).snapshot());
-                writer.publisher().publishStaged(this);
+                writer.publisher().awaitNextCheckpoint(this);
             }
         }
         refreshesDone = asked;
@@ -119,11 +119,10 @@ public final class Tenure {
         checkpoints.moveOutOfPacks(Objects.requireNonNull(capture));
     }
 
-    /** A writer's shards refresh at the same instants, so that they share a pack. */
     private long nextRefreshAt() {
         long interval = refreshMillis();
         if (interval == LONGEST_UNPUBLISHED_MILLIS) return capturedAt + interval;
-        return capturedAt + interval - (capturedAt - writer.startedAt()) % interval;
+        return writer.nextRefreshAfter(shard, capturedAt, interval);
     }
 
     /** Any thread may call it. */
@@ -135,14 +134,15 @@ public final class Tenure {
     private void publishChanges(Primary primary) {
         capturedAt = node.now();
 
-        writer.publisher().expect(this);
+        writer.packer().expect(this);
         // Taken first: a record appended from here on makes a new mark, whether or not the capture has it.
         capturedFrom = writer.log().takeMark(shard);
         PinnedCapture previous = capture;
         capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
         if (previous != null) previous.release();
         checkpoints.storeLargeFiles(capture.snapshot());
-        writer.publisher().publish(this, capture.snapshot());
+        writer.packer().add(this, capture.snapshot());
+        writer.publisher().awaitNextCheckpoint(this);
         capturedFrom = null;
     }
 

@@ -41,9 +41,10 @@ public final class Writer {
 
     private final NodeContext node;
     private final String id;
-    private final long startedAt;
+    private final RefreshPhases phases;
     private final WriterLog log;
     private final Hints hints;
+    private final Packer packer;
     private final Publisher publisher;
     private final WriterCleanup cleanup;
     private final SortedMap<ShardId, Tenure> tenures = new TreeMap<>();
@@ -54,10 +55,11 @@ public final class Writer {
     private Writer(NodeContext node, Stored<Head> head, Listener listener) {
         this.node = node;
         this.id = head.value().writer();
-        this.startedAt = node.now();
+        this.phases = new RefreshPhases(node.now(), node.packBytes());
         Requests requests = node.bucket().requests(Priority.URGENT, this::running);
         this.log = new WriterLog(node, id, requests, () -> onSealed("log"));
         this.hints = new Hints(node, this, listener);
+        this.packer = new Packer(node, this, requests, phases);
         this.publisher = new Publisher(node, this, hints, requests, head);
         this.cleanup = new WriterCleanup(node, this);
     }
@@ -72,6 +74,7 @@ public final class Writer {
             throw new CancellationException("the new head was sealed at once");
         Writer writer = new Writer(node, new Stored<>(head, won.etag()), listener);
         writer.startFiber(writer.log::run);
+        writer.startFiber(writer.packer::run);
         writer.startFiber(writer.publisher::run);
         writer.startFiber(writer.hints::sendHeartbeats);
         writer.startFiber(writer.cleanup::run);
@@ -134,6 +137,7 @@ public final class Writer {
         running = false;
         LOG.warn("writer {} ends: {}", id, reason);
         log.end(new DeposedException("writer " + id + " ended: " + reason));
+        packer.wake();
         publisher.wake();
         tenures.values().forEach(Tenure::wake);
     }
@@ -180,8 +184,12 @@ public final class Writer {
         return List.copyOf(tenures.values());
     }
 
-    long startedAt() {
-        return startedAt;
+    long nextRefreshAfter(ShardId shard, long last, long intervalMillis) {
+        return phases.nextAfter(last, intervalMillis, tenures.headMap(shard).size(), tenures.size());
+    }
+
+    Packer packer() {
+        return packer;
     }
 
     WriterLog log() {
@@ -200,7 +208,7 @@ public final class Writer {
         }
     }
 
-    private void startFiber(Runnable body) {
+    void startFiber(Runnable body) {
         node.fibers().start(() -> {
             try {
                 body.run();

@@ -1,0 +1,115 @@
+package io.sluice.replication.publish;
+
+import io.sluice.blob.Hedging;
+import io.sluice.blob.Requests;
+import io.sluice.format.Bundle;
+import io.sluice.format.Keys;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Signal;
+import io.sluice.shard.Snapshot;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Gathers the snapshots that a writer's shards take together, and stores them in shared packs. A shard has one snapshot
+ * on its way at a time, so its checkpoints stay in order even when a later batch overtakes an earlier one.
+ */
+final class Packer {
+    /** How long shards that are ready wait for one that began to flush with them. After that it joins a later pack. */
+    private static final long LINGER_MILLIS = 120;
+
+    /** Shards that are due at one instant begin to flush within about this long. */
+    private static final long WAKING_MILLIS = 40;
+
+    private final NodeContext node;
+    private final Writer writer;
+    private final Requests requests;
+    private final RefreshPhases phases;
+    private final Signal wake;
+    private final Map<Tenure, Long> flushingSince = new LinkedHashMap<>();
+    private final Map<Tenure, Snapshot> ready = new LinkedHashMap<>();
+    /** The first pack of each batch that is being uploaded. */
+    private final SortedSet<Long> uploading = new TreeSet<>();
+
+    private long readySince;
+    private long nextPack;
+
+    Packer(NodeContext node, Writer writer, Requests requests, RefreshPhases phases) {
+        this.node = node;
+        this.writer = writer;
+        // Few requests lie between a write and its replicas, and freshness is the sum of their tails.
+        this.requests = requests.hedged(new Hedging(0.1));
+        this.phases = phases;
+        this.wake = new Signal(node.fibers());
+    }
+
+    /** Announces a snapshot, so that others wait a little for it. */
+    void expect(Tenure tenure) {
+        flushingSince.put(tenure, node.now());
+    }
+
+    /** The snapshot will be stored, and then staged in its tenure. */
+    void add(Tenure tenure, Snapshot snapshot) {
+        flushingSince.remove(tenure);
+        if (ready.isEmpty()) readySince = node.now();
+        ready.put(tenure, snapshot);
+        wake.raise();
+    }
+
+    /** Every checkpoint in an earlier pack has been staged. */
+    long firstUnstagedPack() {
+        return uploading.isEmpty() ? nextPack : uploading.first();
+    }
+
+    void wake() {
+        wake.raise();
+    }
+
+    void run() {
+        while (writer.running()) {
+            long wait = ready.isEmpty() || uploading.size() >= phases.count() ? Fibers.FOREVER : lingerMillis();
+            if (wait > 0) wake.await(wait);
+            else startBatch();
+        }
+    }
+
+    private long lingerMillis() {
+        return flushingSince.values().stream()
+                .filter(since -> since <= readySince + WAKING_MILLIS)
+                .mapToLong(since -> since + LINGER_MILLIS - node.now())
+                .max()
+                .orElse(0);
+    }
+
+    private void startBatch() {
+        long firstPack = nextPack;
+        List<Bundle> packs = new ArrayList<>();
+        Map<Tenure, Checkpoints.Staged> written = new LinkedHashMap<>();
+        // In the order of shards, so that a node that follows only some of them tends to find those together.
+        for (Tenure tenure : writer.tenures()) {
+            Snapshot snapshot = ready.get(tenure);
+            if (snapshot == null) continue;
+            if (packs.isEmpty() || packs.getLast().length() >= node.packBytes())
+                packs.add(new Bundle(Keys.pack(writer.id(), nextPack++)));
+            written.put(tenure, tenure.checkpoints().writeInto(packs.getLast(), snapshot));
+        }
+        ready.clear();
+        phases.onPacked(packs.stream().mapToLong(Bundle::length).sum(), node.now());
+        uploading.add(firstPack);
+        writer.startFiber(() -> {
+            node.fibers()
+                    .awaitAll(packs.stream()
+                            .map(pack -> node.fibers().run(() -> pack.upload(requests)))
+                            .toList());
+            written.forEach((tenure, staged) -> tenure.checkpoints().stage(staged));
+            uploading.remove(firstPack);
+            writer.publisher().wake();
+            wake.raise();
+        });
+    }
+}

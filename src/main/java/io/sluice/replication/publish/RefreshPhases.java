@@ -1,0 +1,45 @@
+package io.sluice.replication.publish;
+
+/**
+ * When a writer's shards refresh. Shards that refresh at the same instant share a pack and a head, which saves
+ * requests, but they also wait for each other's flushes. So a writer that fills several packs a second anyway spreads
+ * its shards over as many instants, or <i>phases</i>.
+ */
+final class RefreshPhases {
+    /** Each phase costs a head, and heads are written one after another. */
+    private static final int MAX_PER_SECOND = 8;
+
+    private static final long MEASURED_MILLIS = 5_000;
+
+    private final long origin;
+    private final long packBytes;
+    private long measuredSince;
+    private long bytes;
+    private int count = 1;
+
+    RefreshPhases(long now, long packBytes) {
+        this.origin = now;
+        this.measuredSince = now;
+        this.packBytes = packBytes;
+    }
+
+    void onPacked(long packed, long now) {
+        bytes += packed;
+        if (now - measuredSince < MEASURED_MILLIS) return;
+        count = Math.clamp(bytes * 1_000 / (now - measuredSince) / packBytes, 1, MAX_PER_SECOND);
+        measuredSince = now;
+        bytes = 0;
+    }
+
+    /** How many phases a second has. */
+    int count() {
+        return count;
+    }
+
+    /** The first instant after {@code last} for the shard at this position, which is never over an interval away. */
+    long nextAfter(long last, long intervalMillis, int position, int shards) {
+        long phases = Math.clamp(count * intervalMillis / 1_000, 1, count);
+        long offset = position * phases / shards * intervalMillis / phases;
+        return last + intervalMillis - Math.floorMod(last - origin - offset, intervalMillis);
+    }
+}
