@@ -50,8 +50,14 @@ It also found answers where OpenSearch 3.5.0 is wrong, which we do not copy. The
 - `search_after` failed on a null keyword, and gave other pages than `from` did when documents lacked the key. Our second page is
   compared with its page by offset.
 
-Two differences still show up now and then. OpenSearch's total for `exists` on a text field leaves out documents that hold only stop words,
-although it lists them as hits. And one `match` with overlapping fuzzy terms, in a separate run of 7,500 queries, got another score;
-the two run Lucene 10.6 and 10.3, and we have not found the cause.
+One difference still shows up now and then. OpenSearch's total for `exists` on a text field leaves out documents that hold only stop words,
+although it lists them as hits.
+
+One `match` with overlapping fuzzy terms, in a run of 7,500 queries, got another score. We first suspected the Lucene versions, 10.6 and 10.3.
+The cause is in both. A fuzzy word expands to term queries with blended statistics, and `BooleanQuery` joins queries for the same term under the
+statistics of whichever it meets first in a hash map. That map's order depends on a seed that each JVM draws. On ten documents, one query scored
+0.71 or 1.52 by `-Dtests.seed`, on either version. So two replicas could rank one checkpoint differently, and `search_after` across them could
+skip hits. Fixing the seed would give up its defence against crafted collisions, and a stable hash would keep one arbitrary answer. Each expansion now keeps its own
+statistics (`FuzzyRewrite`), so such a query scores as the sum of its words, which is neither of OpenSearch's answers.
 
 The last run, seeds 100 to 149, sent 15,175 requests. Both refused 255, and 2 answers differed, both such totals.

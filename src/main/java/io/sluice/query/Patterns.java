@@ -63,7 +63,7 @@ final class Patterns {
                 fuzziness.edits(value),
                 fuzziness.prefixLength(),
                 fuzziness.maxExpansions(),
-                fuzziness.transpositions());
+                fuzziness.transpositions(), new FuzzyRewrite(fuzziness.maxExpansions()));
     }
 
     /** The wildcard pattern that matches exactly this text. */

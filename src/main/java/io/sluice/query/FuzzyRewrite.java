@@ -1,0 +1,66 @@
+package io.sluice.query;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
+
+/**
+ * Lucene's usual expansion of a fuzzy word, into terms that keep their own statistics. Lucene takes two queries for the same term
+ * as equal whatever their statistics, and joins them under those of one. Which one depends on a hash seed that each JVM draws, so
+ * two copies of a checkpoint would rank its documents differently.
+ */
+final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
+    private final int maxExpansions;
+
+    FuzzyRewrite(int maxExpansions) {
+        this.maxExpansions = maxExpansions;
+    }
+
+    @Override
+    public Query rewrite(IndexSearcher searcher, MultiTermQuery word) throws IOException {
+        return distinct(FuzzyQuery.defaultRewriteMethod(maxExpansions).rewrite(searcher, word).rewrite(searcher));
+    }
+
+    private static Query distinct(Query query) {
+        return switch (query) {
+            case BooleanQuery any -> Queries.any(any.clauses().stream().map(BooleanClause::query).map(FuzzyRewrite::distinct).toList());
+            case BoostQuery boosted -> new BoostQuery(distinct(boosted.getQuery()), boosted.getBoost());
+            case TermQuery term -> new Expansion(term);
+            default -> query;
+        };
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof FuzzyRewrite rewrite && maxExpansions == rewrite.maxExpansions;
+    }
+
+    @Override
+    public int hashCode() {
+        return maxExpansions;
+    }
+
+    private static final class Expansion extends TermQuery {
+        Expansion(TermQuery term) {
+            super(term.getTerm(), term.getTermStates());
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Expansion that && super.equals(that) && getTermStates().docFreq() == that.getTermStates().docFreq();
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * super.hashCode() + getTermStates().docFreq();
+        }
+    }
+}
