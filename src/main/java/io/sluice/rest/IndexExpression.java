@@ -56,7 +56,12 @@ public record IndexExpression(
         return of(request.list("index")).withOptions(request);
     }
 
-    /** With each option that the request gives in place of this one's. */
+    /** From the {@code index} variable alone. A path such as {@code /,} names no index, and must not be taken to mean them all. */
+public static IndexExpression explicit(RestRequest request) {
+if (request.list("index").isEmpty()) throw SluiceException.invalid("index is missing");
+return of(request.list("index")); }
+
+/** With each option that the request gives in place of this one's. */
     public IndexExpression withOptions(RestRequest request) {
         return new IndexExpression(
                 parts,

@@ -41,7 +41,7 @@ public final class IndexResolver {
 
     /** The index that takes writes sent to a name or alias. {@link IndexCreator} also creates a missing one. */
     public CompletableFuture<IndexTarget> forWrite(String name) {
-        return lookUp(catalog -> unblocked(forWrite(catalog, name).requireOpen()));
+        return lookUp(catalog -> forWrite(catalog, name).requireOpen().requireWritable());
     }
 
     /** Asks the cached catalog, and the latest one if the answer is a 404. */
@@ -60,7 +60,10 @@ public final class IndexResolver {
         return latest().thenApply(question);
     }
 
-    /** The catalog as it is now, or a 503. */
+    /** The catalog that this node has, however old. */
+public Catalog cached() { return catalogs.current(); }
+
+/** The catalog as it is now, or a 503. */
     public CompletableFuture<Catalog> latest() {
         // The read is shared, so the timeout goes on a copy.
         return catalogs.refresh()
@@ -95,17 +98,7 @@ public final class IndexResolver {
                 + " multiple indices without one being designated as a write index");
     }
 
-    private static IndexTarget unblocked(IndexTarget target) {
-        for (String block : List.of("write", "read_only")) {
-            if (target.index().settings().path("blocks").path(block).asBoolean()) {
-                throw new SluiceException(
-                        403,
-                        "cluster_block_exception",
-                        "index [" + target.index().name() + "] is blocked by its setting [index.blocks." + block + "]");
-            }
-        }
-        return target;
-    }
+
 
     private static List<IndexTarget> named(Catalog catalog, String name) {
         List<IndexTarget> targets = Wildcards.isPattern(name) ? List.of() : IndexExpression.matching(catalog, name);

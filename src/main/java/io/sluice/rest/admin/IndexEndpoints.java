@@ -100,7 +100,7 @@ final class IndexEndpoints {
     }
 
     private CompletableFuture<RestResponse> delete(RestRequest request) {
-        IndexExpression expression = explicit(request).andClosed().withOptions(request);
+        IndexExpression expression = IndexExpression.explicit(request).andClosed().withOptions(request);
         return editor.edit(request, catalog -> {
             Catalog next = catalog;
             for (IndexMetadata index : expression.concreteIndices(catalog))
@@ -109,11 +109,7 @@ final class IndexEndpoints {
         });
     }
 
-    /** A path such as {@code /,} names no index, and must not be taken to mean them all. */
-    static IndexExpression explicit(RestRequest request) {
-        if (request.list("index").isEmpty()) throw SluiceException.invalid("index is missing");
-        return IndexExpression.of(request.list("index"));
-    }
+
 
     static IndexExpression openOrClosed(RestRequest request) {
         return IndexExpression.of(request.list("index")).andClosed().withOptions(request);
@@ -170,7 +166,7 @@ final class IndexEndpoints {
         request.requiredBody();
         ObjectNode addition = IndexLifecycle.untyped(request.json());
         IndexExpression expression =
-                IndexExpression.strict(explicit(request).parts()).andClosed().withOptions(request);
+                IndexExpression.strict(IndexExpression.explicit(request).parts()).andClosed().withOptions(request);
         boolean writeIndexOnly = request.flag("write_index_only", false);
         return editor.edit(request, catalog -> {
             List<IndexMetadata> indices = writeIndexOnly

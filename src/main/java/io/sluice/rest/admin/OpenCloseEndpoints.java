@@ -40,7 +40,7 @@ final class OpenCloseEndpoints {
 
     private CompletableFuture<RestResponse> change(RestRequest request, boolean close) {
         IndexExpression expression =
-                IndexEndpoints.explicit(request).andClosed().withOptions(request);
+                IndexExpression.explicit(request).andClosed().withOptions(request);
         String activeCopies = request.param("wait_for_active_shards", close ? "0" : "1");
         Duration timeout = CatalogEditor.timeout(request);
         Map<String, Integer> needed = new ConcurrentSkipListMap<>();

@@ -62,17 +62,7 @@ final class Checks {
         };
     }
 
-    static @Nullable SourceFilter sourceFilter(RestRequest request) {
-        return SourceFilter.fromParameters(
-                request.param("_source"), request.param("_source_includes"), request.param("_source_excludes"));
-    }
 
-    /** The token that the answer is to extend, or null if the request asks for none. */
-    static @Nullable Token token(RestRequest request) {
-        return switch (request.param("token", "false")) {
-            case "false" -> null;
-            case "", "true" -> Token.EMPTY;
-            default -> Token.parse(request.required("token"));
-        };
-    }
+
+
 }

@@ -96,7 +96,8 @@ final class DeleteByQuery {
     }
 
     private RestResponse run(List<IndexTarget> targets) throws InterruptedException {
-        List<Shard> shards = targets.stream().flatMap(this::begin).toList();
+        targets.forEach(IndexTarget::requireWritable);
+List<Shard> shards = targets.stream().flatMap(this::begin).toList();
         // A query that any shard refuses deletes nothing.
         shards.forEach(shard -> documents(shard.start().join()));
         for (Shard shard : shards) {

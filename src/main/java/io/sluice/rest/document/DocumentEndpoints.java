@@ -33,7 +33,7 @@ public final class DocumentEndpoints {
                 .params(IndexExpression.PARAMS)
                 .body()
                 .to(request ->
-                        new DeleteByQuery(router, request).start(resolver.resolve(IndexExpression.of(request)))));
+                        new DeleteByQuery(router, request).start(resolver.resolve(IndexExpression.explicit(request).withOptions(request)))));
     }
 
     /** See {@link io.sluice.rest.Sources}. */

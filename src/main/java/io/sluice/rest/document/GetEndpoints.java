@@ -119,7 +119,7 @@ final class GetEndpoints {
 
     private CompletableFuture<RestResponse> send(
             List<GetRequest> gets, RestRequest request, Function<@Nullable Token, RestResponse> answer) {
-        Token presented = Checks.token(request);
+        Token presented = request.token();
         return dispatcher
                 .get(gets, request.flag("refresh", false))
                 .thenApply(token -> answer.apply(presented == null ? null : presented.merge(token)));

@@ -26,7 +26,7 @@ final class GetRequest extends DocumentRequest {
         index = request.param("index");
         id = request.param("id");
         routing = request.param("routing");
-        sourceFilter = Checks.sourceFilter(request);
+        sourceFilter = request.sourceFilter();
         realtime = request.flag("realtime", true);
         if (request.has("stored_fields")) storedFields = request.list("stored_fields");
         if (request.has("version")) version = request.number("version", 0);

@@ -72,7 +72,7 @@ final class WriteEndpoints {
     }
 
     private CompletableFuture<RestResponse> single(Verb verb, RestRequest request) {
-        WriteRequest write = fromUrl(verb, request, Checks.sourceFilter(request));
+        WriteRequest write = fromUrl(verb, request, request.sourceFilter());
         write.id = request.param("id");
         write.finish(RawJson.of(verb == Verb.INDEX || verb == Verb.CREATE ? request.requiredBody() : request.body()));
         boolean forced = refresh(request) == Refresh.NOW;
@@ -82,7 +82,7 @@ final class WriteEndpoints {
 
     private CompletableFuture<RestResponse> bulk(RestRequest request) {
         long startNanos = System.nanoTime();
-        SourceFilter filter = Checks.sourceFilter(request);
+        SourceFilter filter = request.sourceFilter();
         List<WriteRequest> writes = BulkParser.parse(request.requiredBody(), verb -> fromUrl(verb, request, filter));
         boolean forced = refresh(request) == Refresh.NOW;
         return send(
@@ -118,7 +118,7 @@ final class WriteEndpoints {
             List<WriteRequest> writes, RestRequest request, Function<@Nullable Token, RestResponse> answer) {
         // A write is in the remote log before it is acknowledged, however many copies are active.
         if (!request.param("wait_for_active_shards", "all").equals("all")) request.integer("wait_for_active_shards", 1);
-        Token presented = Checks.token(request);
+        Token presented = request.token();
         return dispatcher
                 .write(writes, refresh(request), request.duration("timeout", WriteRouter.MAX_WAIT))
                 .thenApply(token -> answer.apply(presented == null ? null : presented.merge(token)));

@@ -203,6 +203,20 @@ class DocumentsIT {
                 .isEqualTo(3);
     }
 
+    @Test
+    void deleteByQueryLeavesABlockedOrUnnamedIndexAlone() {
+        create("frozen", "{}");
+        call("PUT", "/frozen/_doc/1?refresh", "{}").ok();
+        String everything = "{'query':{'match_all':{}}}";
+        for (String block : List.of("write", "read_only")) {
+            call("PUT", "/frozen/_settings", "{'blocks." + block + "':true}").ok();
+            assertError(call("POST", "/frozen/_delete_by_query", everything), 403, "cluster_block");
+            call("PUT", "/frozen/_settings", "{'blocks." + block + "':false}").ok();
+        }
+        assertError(call("POST", "/,/_delete_by_query", everything), 400, "action_request_validation");
+        CLUSTER.get("/frozen/_doc/1").ok();
+    }
+
     /** Each writer owns a document, so a lost or repeated write shows as a gap in its versions. */
     @Test
     void writesAreAppliedExactlyOnceThroughAKill() throws Exception {
