@@ -1,8 +1,6 @@
 package io.sluice.query;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -11,6 +9,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lucene's usual expansion of a fuzzy word, into terms that keep their own statistics. Lucene takes two queries for the same term
@@ -26,12 +25,18 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
 
     @Override
     public Query rewrite(IndexSearcher searcher, MultiTermQuery word) throws IOException {
-        return distinct(FuzzyQuery.defaultRewriteMethod(maxExpansions).rewrite(searcher, word).rewrite(searcher));
+        return distinct(FuzzyQuery.defaultRewriteMethod(maxExpansions)
+                .rewrite(searcher, word)
+                .rewrite(searcher));
     }
 
     private static Query distinct(Query query) {
         return switch (query) {
-            case BooleanQuery any -> Queries.any(any.clauses().stream().map(BooleanClause::query).map(FuzzyRewrite::distinct).toList());
+            case BooleanQuery any ->
+                Queries.any(any.clauses().stream()
+                        .map(BooleanClause::query)
+                        .map(FuzzyRewrite::distinct)
+                        .toList());
             case BoostQuery boosted -> new BoostQuery(distinct(boosted.getQuery()), boosted.getBoost());
             case TermQuery term -> new Expansion(term);
             default -> query;
@@ -55,7 +60,9 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
 
         @Override
         public boolean equals(@Nullable Object other) {
-            return other instanceof Expansion that && super.equals(that) && getTermStates().docFreq() == that.getTermStates().docFreq();
+            return other instanceof Expansion that
+                    && super.equals(that)
+                    && getTermStates().docFreq() == that.getTermStates().docFreq();
         }
 
         @Override

@@ -63,7 +63,8 @@ final class Patterns {
                 fuzziness.edits(value),
                 fuzziness.prefixLength(),
                 fuzziness.maxExpansions(),
-                fuzziness.transpositions(), new FuzzyRewrite(fuzziness.maxExpansions()));
+                fuzziness.transpositions(),
+                new FuzzyRewrite(fuzziness.maxExpansions()));
     }
 
     /** The wildcard pattern that matches exactly this text. */

@@ -57,11 +57,12 @@ public record IndexExpression(
     }
 
     /** From the {@code index} variable alone. A path such as {@code /,} names no index, and must not be taken to mean them all. */
-public static IndexExpression explicit(RestRequest request) {
-if (request.list("index").isEmpty()) throw SluiceException.invalid("index is missing");
-return of(request.list("index")); }
+    public static IndexExpression explicit(RestRequest request) {
+        if (request.list("index").isEmpty()) throw SluiceException.invalid("index is missing");
+        return of(request.list("index"));
+    }
 
-/** With each option that the request gives in place of this one's. */
+    /** With each option that the request gives in place of this one's. */
     public IndexExpression withOptions(RestRequest request) {
         return new IndexExpression(
                 parts,

@@ -61,9 +61,11 @@ public final class IndexResolver {
     }
 
     /** The catalog that this node has, however old. */
-public Catalog cached() { return catalogs.current(); }
+    public Catalog cached() {
+        return catalogs.current();
+    }
 
-/** The catalog as it is now, or a 503. */
+    /** The catalog as it is now, or a 503. */
     public CompletableFuture<Catalog> latest() {
         // The read is shared, so the timeout goes on a copy.
         return catalogs.refresh()
@@ -97,8 +99,6 @@ public Catalog cached() { return catalogs.current(); }
                 + "]. The write index may be explicitly disabled using is_write_index=false or the alias points to"
                 + " multiple indices without one being designated as a write index");
     }
-
-
 
     private static List<IndexTarget> named(Catalog catalog, String name) {
         List<IndexTarget> targets = Wildcards.isPattern(name) ? List.of() : IndexExpression.matching(catalog, name);

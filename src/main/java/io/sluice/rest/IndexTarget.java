@@ -66,14 +66,19 @@ public record IndexTarget(IndexMetadata index, List<JsonNode> aliases) {
     }
 
     /** Throws a 403 if a setting blocks writes. */
-public IndexTarget requireWritable() {
-for (String block : List.of("write", "read_only")) {
-if (index.settings().path("blocks").path(block).asBoolean()) {
-throw new SluiceException(403, "cluster_block_exception", "index [" + index.name() + "] is blocked by its setting [index.blocks." + block + "]");
-} }
-return this; }
+    public IndexTarget requireWritable() {
+        for (String block : List.of("write", "read_only")) {
+            if (index.settings().path("blocks").path(block).asBoolean()) {
+                throw new SluiceException(
+                        403,
+                        "cluster_block_exception",
+                        "index [" + index.name() + "] is blocked by its setting [index.blocks." + block + "]");
+            }
+        }
+        return this;
+    }
 
-/** The index as reached both ways, which shows whatever either shows. */
+    /** The index as reached both ways, which shows whatever either shows. */
     IndexTarget union(IndexTarget other) {
         if (aliases.isEmpty()) return this;
         if (other.aliases.isEmpty()) return other;

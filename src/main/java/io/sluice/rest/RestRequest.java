@@ -1,11 +1,11 @@
 package io.sluice.rest;
 
-import io.sluice.common.Token;
-import io.sluice.common.SourceFilter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
+import io.sluice.common.SourceFilter;
+import io.sluice.common.Token;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,17 +93,21 @@ public record RestRequest(String method, Map<String, String> params, byte[] body
     }
 
     /** The token that the client presented, an empty one if it only asks for one, or null. */
-public @Nullable Token token() {
-String text = param("token", "false");
-return switch (text) { case "false" -> null; case "true", "" -> Token.EMPTY; default -> Token.parse(text); };
-}
+    public @Nullable Token token() {
+        String text = param("token", "false");
+        return switch (text) {
+            case "false" -> null;
+            case "true", "" -> Token.EMPTY;
+            default -> Token.parse(text);
+        };
+    }
 
-/** Null if no parameter asks for one. */
-public @Nullable SourceFilter sourceFilter() {
-return SourceFilter.fromParameters(param("_source"), param("_source_includes"), param("_source_excludes"));
-}
+    /** Null if no parameter asks for one. */
+    public @Nullable SourceFilter sourceFilter() {
+        return SourceFilter.fromParameters(param("_source"), param("_source_includes"), param("_source_excludes"));
+    }
 
-/** The body as an object, which is empty if there is no body. */
+    /** The body as an object, which is empty if there is no body. */
     public ObjectNode json() {
         JsonNode tree = Json.parse(body);
         if (tree.isMissingNode()) return Json.object();

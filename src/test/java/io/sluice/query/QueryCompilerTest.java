@@ -128,14 +128,17 @@ class QueryCompilerTest {
                 .isFalse();
     }
 
-
     /** Lucene would score both with the statistics of one, and which one differs from JVM to JVM. */
     @Test
     void fuzzyWordsThatReachTheSameTermEachScoreAsTheyDoAlone() throws IOException {
-        var index = new MemoryIndex(SCHEMA, Stream.of("care", "card", "card", "card", "core")
-                .map(word -> json("{'title': '" + word + "'}")).toList());
+        var index = new MemoryIndex(
+                SCHEMA,
+                Stream.of("care", "card", "card", "card", "core")
+                        .map(word -> json("{'title': '" + word + "'}"))
+                        .toList());
         String match = "{'match': {'title': {'query': '%s', 'fuzziness': 1}}}";
-        float apart = index.search(json(match.formatted("care"))).get("d0") + index.search(json(match.formatted("core"))).get("d0");
+        float apart = index.search(json(match.formatted("care"))).get("d0")
+                + index.search(json(match.formatted("core"))).get("d0");
         assertThat(index.search(json(match.formatted("care core"))).get("d0")).isCloseTo(apart, within(1e-5f));
     }
 }

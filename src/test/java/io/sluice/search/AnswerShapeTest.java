@@ -4,6 +4,7 @@ import static io.sluice.search.SearchRig.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -105,6 +106,26 @@ class AnswerShapeTest {
             for (int i = 0; i < 3; i++) primary.search("preference=_primary", body);
         }
         assertThat(primary.results("cached")).isZero();
+    }
+
+    @Test
+    void aScrollLeavesNoOldClockReadingForLaterSearches() {
+        RigNode primary = rig.node("p");
+        String body =
+                "{'size':1,'track_total_hits':true,'aggs':{'b':{'max':{'field':'unmapped','value_type':'date','missing':'now'}}}}";
+        for (int i = 0; i < 2; i++) {
+            JsonNode first = primary.search("preference=_primary&scroll=1m", body);
+            String id = first.path("_scroll_id").asText();
+            assertThat(SearchRig.ids(primary.request("scroll", "scroll_id=" + id, "")))
+                    .hasSize(1);
+            primary.request("clear_scroll", "scroll_id=" + id, "");
+        }
+        long scrolled = System.currentTimeMillis();
+        TestCluster.eventually(() -> assertThat(System.currentTimeMillis()).isGreaterThan(scrolled));
+        assertThat(primary.search("preference=_primary", body)
+                        .at("/aggregations/b/value")
+                        .asLong())
+                .isGreaterThan(scrolled);
     }
 
     @Test

@@ -100,7 +100,8 @@ final class IndexEndpoints {
     }
 
     private CompletableFuture<RestResponse> delete(RestRequest request) {
-        IndexExpression expression = IndexExpression.explicit(request).andClosed().withOptions(request);
+        IndexExpression expression =
+                IndexExpression.explicit(request).andClosed().withOptions(request);
         return editor.edit(request, catalog -> {
             Catalog next = catalog;
             for (IndexMetadata index : expression.concreteIndices(catalog))
@@ -108,8 +109,6 @@ final class IndexEndpoints {
             return next;
         });
     }
-
-
 
     static IndexExpression openOrClosed(RestRequest request) {
         return IndexExpression.of(request.list("index")).andClosed().withOptions(request);
@@ -165,8 +164,10 @@ final class IndexEndpoints {
     private CompletableFuture<RestResponse> putMapping(RestRequest request) {
         request.requiredBody();
         ObjectNode addition = IndexLifecycle.untyped(request.json());
-        IndexExpression expression =
-                IndexExpression.strict(IndexExpression.explicit(request).parts()).andClosed().withOptions(request);
+        IndexExpression expression = IndexExpression.strict(
+                        IndexExpression.explicit(request).parts())
+                .andClosed()
+                .withOptions(request);
         boolean writeIndexOnly = request.flag("write_index_only", false);
         return editor.edit(request, catalog -> {
             List<IndexMetadata> indices = writeIndexOnly

@@ -1,8 +1,6 @@
 package io.sluice.rest.document;
 
 import io.sluice.common.SluiceException;
-import io.sluice.common.SourceFilter;
-import io.sluice.common.Token;
 import io.sluice.rest.RestRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -61,8 +59,4 @@ final class Checks {
             default -> throw SluiceException.illegalArgument("No version type match [" + text + "]");
         };
     }
-
-
-
-
 }

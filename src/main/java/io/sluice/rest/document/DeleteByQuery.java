@@ -97,7 +97,7 @@ final class DeleteByQuery {
 
     private RestResponse run(List<IndexTarget> targets) throws InterruptedException {
         targets.forEach(IndexTarget::requireWritable);
-List<Shard> shards = targets.stream().flatMap(this::begin).toList();
+        List<Shard> shards = targets.stream().flatMap(this::begin).toList();
         // A query that any shard refuses deletes nothing.
         shards.forEach(shard -> documents(shard.start().join()));
         for (Shard shard : shards) {

@@ -32,8 +32,9 @@ public final class DocumentEndpoints {
                 .params("routing", "conflicts", "max_docs", "refresh", "wait_for_completion")
                 .params(IndexExpression.PARAMS)
                 .body()
-                .to(request ->
-                        new DeleteByQuery(router, request).start(resolver.resolve(IndexExpression.explicit(request).withOptions(request)))));
+                .to(request -> new DeleteByQuery(router, request)
+                        .start(resolver.resolve(
+                                IndexExpression.explicit(request).withOptions(request)))));
     }
 
     /** See {@link io.sluice.rest.Sources}. */

@@ -76,8 +76,7 @@ final class BodyParameters {
     }
 
     private static void addSourceFilter(RestRequest request, ObjectNode body) {
-        SourceFilter filter = SourceFilter.fromParameters(
-                request.param("_source"), request.param("_source_includes"), request.param("_source_excludes"));
+        SourceFilter filter = request.sourceFilter();
         if (filter == null) return;
         if (filter.enabled())
             body.putObject("_source").putPOJO("includes", filter.includes()).putPOJO("excludes", filter.excludes());

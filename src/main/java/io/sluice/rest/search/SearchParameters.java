@@ -1,7 +1,6 @@
 package io.sluice.rest.search;
 
 import io.sluice.common.SluiceException;
-import io.sluice.common.Token;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.TimeValues;
@@ -64,17 +63,6 @@ record SearchParameters(RestRequest request) {
         return limit;
     }
 
-    /** What the client presented, an empty token if it only asks for one, or null. */
-    @Nullable
-    Token token() {
-        String text = request.param("token", "false");
-        return switch (text) {
-            case "false" -> null;
-            case "true", "" -> Token.EMPTY;
-            default -> Token.parse(text);
-        };
-    }
-
     Duration timeout(SearchRequest body) {
         Duration timeout = request.duration(
                 "timeout", body.timeout() == null ? DEFAULT_TIMEOUT : TimeValues.parse("timeout", body.timeout()));
@@ -94,7 +82,7 @@ record SearchParameters(RestRequest request) {
                 totalAsInt(),
                 request.flag("checkpoints", false),
                 request.has("max_staleness"),
-                token());
+                request.token());
     }
 
     /** {@link FixedViews#SAME_KEEP_ALIVE} for null. */

@@ -26,6 +26,7 @@ import io.sluice.search.request.TermsLookup;
 import io.sluice.write.Routing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -75,12 +76,9 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                     "_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
         Preference preference = Preference.parse(request.param("preference"));
         Duration maxStaleness = parameters.maxStaleness();
-        Token token = Objects.requireNonNullElse(parameters.token(), Token.EMPTY);
+        Token token = Objects.requireNonNullElse(parameters.request().token(), Token.EMPTY);
         return resolver.resolve(IndexExpression.of(request), maxStaleness).thenApply(targets -> {
-            for (IndexTarget target : targets)
-                requireWindow(
-                        body.request(),
-                        target.index().settings().path("max_result_window").asInt(DEFAULT_MAX_WINDOW));
+            for (IndexTarget target : targets) requireWindow(body.request(), target.index());
             List<ShardRef> shards = shards(targets, request.list("routing"), preference, token);
             return search(parameters, body, shards, preference, maxStaleness.toMillis(), null);
         });
@@ -95,14 +93,20 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                 throw SluiceException.invalid(
                         "[" + (name.equals("index") ? "indices" : name) + "] cannot be used with point in time");
         }
-        Token token = parameters.token();
+        Token token = parameters.request().token();
         if (token != null && !token.equals(Token.EMPTY))
             throw SluiceException.invalid("a [token] cannot be presented to a point in time, only when it is opened");
-        requireWindow(body.request(), DEFAULT_MAX_WINDOW);
+
         return service.fixedViews()
                 .shardsOf(pointInTime.id(), SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()))
-                .thenApply(pinned ->
-                        search(parameters, body, pinned.shards(), Preference.DEFAULT, Task.ANY_AGE, pinned.lease()));
+                .thenApply(pinned -> {
+                    pinned.shards().stream()
+                            .map(shard -> shard.index().uuid())
+                            .distinct()
+                            .forEach(uuid -> requireWindow(
+                                    body.request(), resolver.cached().byUuid(uuid)));
+                    return search(parameters, body, pinned.shards(), Preference.DEFAULT, Task.ANY_AGE, pinned.lease());
+                });
     }
 
     private static Search search(
@@ -117,7 +121,11 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
         return new Search(task, shards, preference, parameters.allowPartial(), parameters.timeout(body.request()));
     }
 
-    private static void requireWindow(SearchRequest request, int setting) {
+    /** The index is null if it has been deleted, or is too new for this node to know. */
+    private static void requireWindow(SearchRequest request, @Nullable IndexMetadata index) {
+        int setting = index == null
+                ? DEFAULT_MAX_WINDOW
+                : index.settings().path("max_result_window").asInt(DEFAULT_MAX_WINDOW);
         long window = (long) request.from() + request.size();
         int limit = Math.min(setting, LARGEST_WINDOW);
         if (window <= limit) return;
@@ -138,7 +146,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
             IndexRef ref = new IndexRef(
                     index.name(), index.uuid(), index.mappingVersion(), filter == null ? null : filter.toString());
             List<String> keys = target.searchRouting(routing);
-            java.util.BitSet numbers = new java.util.BitSet();
+            BitSet numbers = new BitSet();
             if (keys.isEmpty()) numbers.set(0, index.shards());
             for (String key : keys) numbers.set(Routing.shardOf(index, key));
             for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {

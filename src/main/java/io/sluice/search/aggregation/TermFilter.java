@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.search.syntax.Options;
+import java.math.BigInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.lucene.internal.hppc.BitMixer;
@@ -53,6 +54,7 @@ interface TermFilter {
     private static long hash(Object key) {
         return switch (key) {
             case Long whole -> BitMixer.mix64(whole);
+            case BigInteger large -> BitMixer.mix64(large.longValue());
             case Double fraction -> BitMixer.mix64(NumericUtils.doubleToSortableLong(fraction));
             default -> StringHelper.murmurhash3_x86_32(new BytesRef((String) key), PARTITION_SEED);
         };

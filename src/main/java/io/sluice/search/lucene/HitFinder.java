@@ -1,7 +1,7 @@
 package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.common.Json;
+import com.fasterxml.jackson.databind.node.IntNode;
 import io.sluice.mapping.MappedField;
 import io.sluice.search.message.Hit;
 import io.sluice.search.message.Matches;
@@ -37,6 +37,7 @@ final class HitFinder {
     private final SearchRequest request;
     private final ShardGroup group;
     private final @Nullable Hit after;
+    private final @Nullable PageEnd pageEnd;
 
     /** With a scroll's last hit, the group is a single shard. */
     HitFinder(Plan plan, ShardGroup group, @Nullable Hit after) {
@@ -44,6 +45,21 @@ final class HitFinder {
         this.request = plan.request;
         this.group = group;
         this.after = after;
+        if (after != null) this.pageEnd = new PageEnd(plan.sort, after);
+        else this.pageEnd = request.searchAfter().isEmpty() ? null : new PageEnd(plan.sort, searchAfter());
+    }
+
+    /** With a {@code _shard_doc} turned into a place among this shard's documents. */
+    private List<JsonNode> searchAfter() {
+        List<JsonNode> values = new ArrayList<>(request.searchAfter());
+        for (int i = 0; i < values.size(); i++) {
+            if (!request.sort().get(i).isShardDoc()) continue;
+            // A number, or the 400 that any other sort key would give.
+            plan.sort.get(i).parse(values.get(i));
+            long shardDoc = values.get(i).asLong();
+            values.set(i, IntNode.valueOf(placeOf((int) (shardDoc >> Integer.SIZE), (int) shardDoc)));
+        }
+        return values;
     }
 
     /** Whether hits depend on a shard's own document numbers, which a group of several would change. */
@@ -56,11 +72,18 @@ final class HitFinder {
     Matches find(int countLimit) throws IOException {
         if (request.window() == 0) return new Matches(count(countLimit), Float.NaN, List.of());
         if (plan.collapse != null) return matches(count(countLimit), collapsed(plan.collapse));
+        if (pageEnd != null && !pageEnd.isExact()) {
+            TopDocsCollector<?> collector = sorted(null, 0);
+            group.scan(plan.hitQuery, pageEnd.onlyLater(collector));
+            return matches(count(countLimit), hits(collector.topDocs()));
+        }
         // A collector that has counted enough prepares to skip, which is wasted on matches that are already listed.
         TopDocs top = top(collector(group.isShortlisted(plan.hitQuery) ? Integer.MAX_VALUE : Math.max(0, countLimit)));
-        return matches(
-                top.totalHits.value(),
-                Arrays.stream(top.scoreDocs).map(doc -> hit(doc, null)).toList());
+        return matches(top.totalHits.value(), hits(top));
+    }
+
+    private List<Hit> hits(TopDocs top) {
+        return Arrays.stream(top.scoreDocs).map(doc -> hit(doc, null)).toList();
     }
 
     private long count(int limit) throws IOException {
@@ -93,21 +116,13 @@ final class HitFinder {
             ScoreDoc last = after == null ? null : new ScoreDoc(lastDocAmongTies(), after.score());
             return new TopScoreDocCollectorManager(request.window(), last, countLimit).newCollector();
         }
-        Sort sort = new Sort(plan.sort.stream().map(SortColumn::field).toArray(SortField[]::new));
-        return new TopFieldCollectorManager(sort, request.window(), lastSorted(), countLimit).newCollector();
+        return sorted(
+                pageEnd == null ? null : new FieldDoc(lastDocAmongTies(), Float.NaN, pageEnd.values()), countLimit);
     }
 
-    private @Nullable FieldDoc lastSorted() {
-        if (after == null && request.searchAfter().isEmpty()) return null;
-        @Nullable Object[] values = new Object[plan.sort.size()];
-        JsonNode shown = Json.MAPPER.valueToTree(after == null ? request.searchAfter() : after.sortValues());
-        for (int i = 0; i < values.length; i++) {
-            values[i] = plan.sort.get(i).parse(shown.get(i));
-            if (request.sort().get(i).isShardDoc())
-                values[i] = placeOf((int) (shown.get(i).asLong() >> Integer.SIZE), (int)
-                        shown.get(i).asLong());
-        }
-        return new FieldDoc(lastDocAmongTies(), Float.NaN, values);
+    private TopDocsCollector<?> sorted(@Nullable FieldDoc last, int countLimit) {
+        Sort sort = new Sort(plan.sort.stream().map(SortColumn::field).toArray(SortField[]::new));
+        return new TopFieldCollectorManager(sort, request.window(), last, countLimit).newCollector();
     }
 
     /** Of the documents that tie with the previous page's last hit, the last one that has been shown. */
@@ -130,14 +145,7 @@ final class HitFinder {
         keys.add(SortField.FIELD_DOC);
         var collector = new FirstPassGroupingCollector<>(
                 new CollapseKeys(field), new Sort(keys.toArray(SortField[]::new)), request.window());
-        group.scan(
-                plan.hitQuery,
-                request.searchAfter().isEmpty()
-                        ? collector
-                        : new AfterValue(
-                                collector,
-                                keys.getFirst(),
-                                plan.sort.getFirst().parse(request.searchAfter().getFirst())));
+        group.scan(plan.hitQuery, pageEnd == null ? collector : pageEnd.onlyLater(collector));
         List<Hit> hits = new ArrayList<>();
         for (SearchGroup<Object> found :
                 Objects.requireNonNullElse(collector.getTopGroups(0), List.<SearchGroup<Object>>of())) {

@@ -80,7 +80,8 @@ public final class LuceneSearch {
         };
         Encoder aggregations = new Encoder();
         if (root != null) root.writeTo(aggregations, share == Share.WHOLE);
-        run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
+        // A scroll's later pages do not aggregate, so their plans have not shown whether they read the clock.
+        if (task.after() == null) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
         return new Result(
                 new Findings(
                         new Matches(counted ? run.aggregated : matches.total(), matches.maxScore(), hits),

@@ -6,10 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The search endpoints on real processes. */
 class SearchIT {
@@ -117,6 +121,17 @@ class SearchIT {
         assertThat(answer.findValues("sort").stream().map(sort -> sort.get(0).asText()))
                 .isEqualTo(codes.subList(2, 4));
         assertThat(answer.findValuesAsText("key")).isEqualTo(codes.subList(0, 4));
+
+        assertThat(Stream.of(0, 1)
+                        .flatMap(part -> post(
+                                "node-2",
+                                "/codes/_search",
+                                "{'size':0,'aggs':{'n':{'terms':{'field':'n','include':{'partition':%d,'num_partitions':2}}}}}"
+                                        .formatted(part))
+                                .ok()
+                                .findValuesAsText("key")
+                                .stream()))
+                .containsExactlyInAnyOrderElementsOf(codes);
         assertThat(post("node-1", "/codes/_doc", "{'n':-1}").status()).isEqualTo(400);
     }
 
@@ -135,6 +150,69 @@ class SearchIT {
         assertThat(answer.findValuesAsText("_id")).containsExactly("less", "same", "ten");
         assertThat(answer.findValuesAsText("key")).containsExactly("10.0", "9.5");
         assertThat(answer.findValuesAsText("doc_count")).containsExactly("2", "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"asc", "desc"})
+    void pagingThroughWholeAndFractionalPricesShowsEachItemOnce(String order) {
+        Map.of("a-whole", "long", "b-single", "float", "c-double", "double", "d-whole", "long")
+                .forEach((name, type) -> {
+                    String index = "paged-" + order + "-" + name;
+                    CLUSTER.createIndex(
+                            index, "{\"mappings\":{\"properties\":{\"price\":{\"type\":\"" + type + "\"}}}}");
+                    String bulk = Stream.of(type.equals("long") ? "-9,9,9,10,null" : "-9.5,9,9.5,9.75,null")
+                            .flatMap(prices -> Stream.of(prices.split(",")))
+                            .map(price -> "{'index':{}}\n{'price':" + price + ",'shop':'same'}\n")
+                            .collect(Collectors.joining());
+                    post("node-1", "/" + index + "/_bulk?refresh=true", bulk).ok();
+                });
+        String search = "/paged-" + order + "-*/_search";
+        String sort = "'sort':['shop.keyword',{'price':'" + order + "'},'_id']";
+        List<String> all =
+                post("node-2", search, "{'size':100," + sort + "}").ok().findValuesAsText("_id");
+        assertThat(all).hasSize(20);
+
+        List<String> paged = new ArrayList<>();
+        JsonNode page = post("node-2", search, "{'size':1," + sort + "}").ok();
+        while (!page.at("/hits/hits").isEmpty() && paged.size() <= all.size()) {
+            assertThat(page.at("/hits/total/value").asInt()).isEqualTo(all.size());
+            paged.addAll(page.findValuesAsText("_id"));
+            page = post("node-2", search, "{'size':1," + sort + ",'search_after':" + page.at("/hits/hits/0/sort") + "}")
+                    .ok();
+        }
+        assertThat(paged).isEqualTo(all);
+        assertThat(scroll(
+                        post("node-2", search + "?scroll=1m", "{'size':1," + sort + "}")
+                                .ok(),
+                        "_id"))
+                .isEqualTo(all);
+    }
+
+    /** A key's values on the first page and on the rest. It gives up on a scroll that does not end. */
+    private static List<String> scroll(JsonNode first, String key) {
+        List<String> values = new ArrayList<>();
+        JsonNode page = first;
+        while (!page.at("/hits/hits").isEmpty() && values.size() <= ITEMS) {
+            values.addAll(page.findValuesAsText(key));
+            page = post("node-3", "/_search/scroll", "{'scroll':'1m','scroll_id':" + page.path("_scroll_id") + "}")
+                    .ok();
+        }
+        return values;
+    }
+
+    @Test
+    void aPointInTimeHasItsIndexsWindow() {
+        CLUSTER.createIndex("narrow", "{\"settings\": {\"max_result_window\": 5}}");
+        CLUSTER.createIndex("wide", "{\"settings\": {\"max_result_window\": 20000}}");
+        Map.of("narrow", 5, "wide", 20_000).forEach((index, window) -> {
+            String body = "{'size':%d,'pit':{'id':"
+                    + post("node-2", "/" + index + "/_search/point_in_time?keep_alive=1m", "")
+                            .ok()
+                            .path("pit_id") + "}}";
+            post("node-2", "/_search", body.formatted(window)).ok();
+            assertThat(post("node-2", "/_search", body.formatted(window + 1)).body())
+                    .contains("Result window is too large");
+        });
     }
 
     @Test
@@ -160,13 +238,7 @@ class SearchIT {
                 .ok();
         write("export", 1);
         post("node-1", "/export/_forcemerge?max_num_segments=1", "").ok();
-        List<String> editions = new ArrayList<>();
-        while (!page.at("/hits/hits").isEmpty() && editions.size() <= ITEMS) {
-            editions.addAll(page.findValuesAsText("edition"));
-            page = post("node-3", "/_search/scroll", "{'scroll':'1m','scroll_id':" + page.path("_scroll_id") + "}")
-                    .ok();
-        }
-        assertThat(editions).hasSize(ITEMS).containsOnly("0");
+        assertThat(scroll(page, "edition")).hasSize(ITEMS).containsOnly("0");
     }
 
     @Test
