@@ -26,10 +26,7 @@ final class CatEndpoints {
 
     List<Route> routes() {
         return List.of(
-                cat("shards", "{index}")
-                        .to(request -> withDocs(
-                                IndexEndpoints.openOrClosed(request),
-                                (health, docs) -> ShardTables.SHARDS.render(request, ShardTables.rows(health, docs)))),
+                cat("shards", "{index}").to(this::shards),
                 cat("segment_replication", "{index}")
                         .params(IndexExpression.PARAMS)
                         .params("active_only", "shards")
@@ -66,6 +63,14 @@ final class CatEndpoints {
         return watch.now(indices)
                 .thenCompose(health ->
                         reports.docs(health.nodes().keySet()).thenApplyAsync(docs -> answer.apply(health, docs)));
+    }
+
+    private CompletableFuture<RestResponse> shards(RestRequest request) {
+        BiFunction<ClusterHealth, NodeReports.DocCounts, RestResponse> answer =
+                (health, docs) -> ShardTables.SHARDS.render(request, ShardTables.rows(health, docs));
+        return ShardTables.SHARDS.uses(request, ShardTables.COUNTED)
+                ? withDocs(IndexEndpoints.openOrClosed(request), answer)
+                : health(request).thenApply(health -> answer.apply(health, NodeReports.DocCounts.NONE));
     }
 
     private CompletableFuture<RestResponse> replication(RestRequest request) {

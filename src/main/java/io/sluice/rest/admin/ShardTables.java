@@ -3,6 +3,7 @@ package io.sluice.rest.admin;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.CopyStatus;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ final class ShardTables {
             return copy.status() == null ? null : figure.apply(copy.status());
         }
     }
+
+    /** The columns of {@link #SHARDS} that take a second call to every node. */
+    static final Set<String> COUNTED = Set.of("docs", "store", "docs.deleted", "segments.count");
 
     static final Table<Row> SHARDS = new Table<Row>()
             .show("index i idx", "index name", row -> row.copy().index().name())

@@ -58,6 +58,18 @@ record Table<R>(List<Column<R>> columns) {
         return text(headings, sorted, cells, request.flag("v", false));
     }
 
+    /** Whether the request shows one of the columns with these headings, or sorts by one. */
+    boolean uses(RestRequest request, Set<String> wanted) {
+        return Stream.concat(
+                        headings(request).stream().map(Heading::column),
+                        request.list("s").stream().map(this::sortedBy))
+                .anyMatch(column -> wanted.contains(column.names().getFirst()));
+    }
+
+    private Column<R> sortedBy(String key) {
+        return named(key.replaceFirst(":(asc|desc)$", ""));
+    }
+
     private List<Heading<R>> headings(RestRequest request) {
         List<Heading<R>> headings = new ArrayList<>();
         for (String name : request.list("h")) {
@@ -89,8 +101,7 @@ record Table<R>(List<Column<R>> columns) {
     private Comparator<R> order(List<String> keys) {
         Comparator<R> order = (_, _) -> 0;
         for (String key : new LinkedHashSet<>(keys)) {
-            Function<R, @Nullable Object> value =
-                    named(key.replaceFirst(":(asc|desc)$", "")).value();
+            Function<R, @Nullable Object> value = sortedBy(key).value();
             Comparator<R> ascending = (left, right) -> Cells.compare(value.apply(left), value.apply(right));
             order = order.thenComparing(key.endsWith(":desc") ? ascending.reversed() : ascending);
         }
