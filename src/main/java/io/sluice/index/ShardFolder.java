@@ -13,9 +13,11 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.MMapDirectory;
@@ -32,7 +34,10 @@ import org.slf4j.LoggerFactory;
 final class ShardFolder {
     private static final Logger LOG = LoggerFactory.getLogger(ShardFolder.class);
     private static final long SLOW_TO_FREE_BYTES = 16 << 20;
+    private static final long GROUPED_FILE_BYTES = 512 << 10;
+    private static final int FILES_PER_GROUP = 8;
 
+    private final AtomicLong groupedFiles = new AtomicLong();
     private final Path path;
     private final IndexResources resources;
     private final MMapDirectory mapped;
@@ -49,8 +54,7 @@ final class ShardFolder {
         this.resources = resources;
         this.mapped = new MMapDirectory(path, NoLockFactory.INSTANCE);
         mapped.setPreload(MMapDirectory.PRELOAD_HINT);
-        // A segment has one mapped file, and a group would hold a closed mapping until its last member closes.
-        mapped.setGroupingFunction(MMapDirectory.NO_GROUPING);
+        mapped.setGroupingFunction(this::mappingGroup);
         Set<String> names = Set.of(mapped.listAll());
         for (String name : names) {
             if (!name.endsWith(FileStamp.RECORD_SUFFIX) && !name.endsWith(StripeProgress.RECORD_SUFFIX))
@@ -58,6 +62,17 @@ final class ShardFolder {
             else if (!names.contains(name.substring(0, name.lastIndexOf('.')))) Files.delete(path.resolve(name));
         }
         kept.addAll(unproven);
+    }
+
+    /**
+     * Unmapping stops every thread of the process in turn, so a few successive flushes, which one merge will replace,
+     * are unmapped together. A group holds its closed mappings until the last closes, so larger files are in none.
+     */
+    private Optional<String> mappingGroup(String name) {
+        WholeFile file = whole.get(name);
+        if (file == null || file.file.length() > GROUPED_FILE_BYTES || !name.endsWith(SegmentFiles.DATA))
+            return Optional.empty();
+        return Optional.of(Long.toString(groupedFiles.getAndIncrement() / FILES_PER_GROUP));
     }
 
     Path pathOf(String name) {

@@ -19,7 +19,6 @@ import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.index.MergeTrigger;
 import org.apache.lucene.index.OneMergeWrappingMergePolicy;
 import org.apache.lucene.index.SegmentReader;
-import org.apache.lucene.index.TieredMergePolicy;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,14 +48,8 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         this.onFailure = onFailure;
     }
 
-    /** A high floor folds one-second flushes away early: each segment costs searches more than merging it does. */
     static MergePolicy policy(long maxSegmentBytes) {
-        TieredMergePolicy policy = new TieredMergePolicy()
-                .setFloorSegmentMB(16)
-                .setSegmentsPerTier(8)
-                .setMaxMergedSegmentMB(maxSegmentBytes / (double) (1 << 20));
-        policy.setNoCFSRatio(1.0);
-        return new OneMergeWrappingMergePolicy(policy, WatchedMerge::new);
+        return new OneMergeWrappingMergePolicy(new ShardMergePolicy(maxSegmentBytes), WatchedMerge::new);
     }
 
     @Override
