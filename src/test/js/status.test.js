@@ -50,7 +50,7 @@ function cluster(name, shards) {
     status: "green",
     node: name,
     controller: name,
-    nodes: [{ name, zone: name, answers: false, draining: false, request_share: 10 }],
+    nodes: [{ name, zone: name, answers: false, draining: false }],
     indices: [{ name, status: "green", aliases: [name], shards: Array.from({ length: shards }, shard) }],
   };
 }

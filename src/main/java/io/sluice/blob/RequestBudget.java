@@ -34,6 +34,10 @@ public final class RequestBudget {
         this.fibers = fibers;
     }
 
+    public double share() {
+        return sharePerSecond;
+    }
+
     public void setShare(double requestsPerSecond) {
         refill();
         sharePerSecond = requestsPerSecond;

@@ -3,8 +3,8 @@ package io.sluice.catalog;
 import io.sluice.common.ShardId;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.Freshness;
+import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 /** The catalog for the rest of a node: callable from any thread, with each change pushed to the other nodes. */
 public final class SharedCatalog implements CatalogService {
     private static final Transport.Action CHANGED = new Transport.Action("catalog.changed", Transport.Lane.CONTROL);
-    private static final Duration PUSH_TIMEOUT = Duration.ofSeconds(1);
 
     private final Fibers fibers;
     private final BucketCatalog stored;
@@ -79,13 +78,10 @@ public final class SharedCatalog implements CatalogService {
 
     private Change apply(UnaryOperator<Catalog> change) {
         CatalogObject result = stored.update(change);
-        byte[] message = result.encode();
-        CompletableFuture<Void> pushed = CompletableFuture.allOf(liveNodes
-                .get()
-                .map(node -> transport.call(node, CHANGED, message, PUSH_TIMEOUT))
-                .toArray(CompletableFuture<?>[]::new));
-        fibers.waitFor(pushed, Fibers.FOREVER);
-        return new Change(result.catalog(), !pushed.isCompletedExceptionally());
+        List<String> nodes = liveNodes.get().toList();
+        int confirmed = fibers.await(Broadcast.call(transport, nodes, CHANGED, result.encode()))
+                .size();
+        return new Change(result.catalog(), confirmed == nodes.size());
     }
 
     /** What callers do next may take long, and must not hold up the protocol. */

@@ -26,11 +26,7 @@ public record Layout(
         return member != null && member.alive();
     }
 
-    /**
-     * A node. One that is absent for a short while stays here, with its copies, as not alive.
-     *
-     * @param requestShare the store requests a second that it may use
-     */
+    /** A node. One that is absent for a short while stays here, with its copies, as not alive. */
     public record Member(
             String name,
             String zone,
@@ -38,18 +34,11 @@ public record Layout(
             String transportAddress,
             boolean alive,
             boolean draining,
-            double requestShare,
             Seat seat) {
         /** A node in no group. */
         public Member(
-                String name,
-                String zone,
-                String httpUrl,
-                String transportAddress,
-                boolean alive,
-                boolean draining,
-                double requestShare) {
-            this(name, zone, httpUrl, transportAddress, alive, draining, requestShare, Seat.NONE);
+                String name, String zone, String httpUrl, String transportAddress, boolean alive, boolean draining) {
+            this(name, zone, httpUrl, transportAddress, alive, draining, Seat.NONE);
         }
     }
 
@@ -82,7 +71,7 @@ public record Layout(
      * @param handOver whether to wait for the present owner's release, and not seal its writer. A primary releases a
      *     shard as soon as it sees that it is no longer the one named.
      * @param replicas every other node with a copy, loading or not
-     * @param loading those replicas that have not yet served since they were added or their node started
+     * @param loading those replicas that have not yet caught up since they were added or their node started
      */
     public record Assignment(
             @Nullable String primary,

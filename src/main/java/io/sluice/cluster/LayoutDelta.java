@@ -5,11 +5,13 @@ import io.sluice.cluster.Layout.Member;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.common.ShardId;
-import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.pcollections.TreePMap;
 
 /**
  * The change from one layout to another. An empty value removes its key. A change from {@link Layout#NONE} is a whole layout,
@@ -32,6 +34,16 @@ public record LayoutDelta(
         if (!to.isAfter(Stamp.of(layout)) || !from.equals(Stamp.of(base))) return layout;
         return new Layout(
                 to.epoch(), to.version(), controller, apply(base.nodes(), nodes), apply(base.shards(), shards));
+    }
+
+    /** The nodes that it changes, and those that have or had a copy of a shard that it changes. Names may repeat. */
+    public Stream<String> concerns(Layout before) {
+        Stream<String> holders = shards.entrySet().stream()
+                .flatMap(change -> Stream.concat(
+                        change.getValue().stream(),
+                        Stream.ofNullable(before.shards().get(change.getKey()))))
+                .flatMap(assignment -> assignment.copies().stream());
+        return Stream.concat(nodes.keySet().stream(), holders);
     }
 
     public static LayoutDelta fromBytes(byte[] bytes) {
@@ -66,11 +78,14 @@ public record LayoutDelta(
         return changes;
     }
 
+    /** The result shares all that is unchanged, so the work follows the size of the change. */
     private static <K, V> SortedMap<K, V> apply(SortedMap<K, V> values, SortedMap<K, Optional<V>> changes) {
-        if (changes.isEmpty()) return values;
-        SortedMap<K, V> next = new TreeMap<>(values);
-        changes.forEach((key, value) -> next.compute(key, (_, _) -> value.orElse(null)));
-        return Collections.unmodifiableSortedMap(next);
+        TreePMap<K, V> next = values instanceof TreePMap<K, V> shared ? shared : TreePMap.fromSortedMap(values);
+        for (Map.Entry<K, Optional<V>> change : changes.entrySet()) {
+            V value = change.getValue().orElse(null);
+            next = value == null ? next.minus(change.getKey()) : next.plus(change.getKey(), value);
+        }
+        return next;
     }
 
     private static <K, V> SortedMap<K, Optional<V>> readChanges(
@@ -83,7 +98,7 @@ public record LayoutDelta(
 
     private static void write(Member member, Encoder out) {
         out.string(member.name()).string(member.zone()).string(member.httpUrl()).string(member.transportAddress());
-        out.flag(member.alive()).flag(member.draining()).fixedLong(Double.doubleToLongBits(member.requestShare()));
+        out.flag(member.alive()).flag(member.draining());
         out.number(member.seat().group()).flag(member.seat().writer());
     }
 
@@ -95,7 +110,6 @@ public record LayoutDelta(
                 in.string(),
                 in.flag(),
                 in.flag(),
-                Double.longBitsToDouble(in.fixedLong()),
                 new Layout.Seat(in.count(), in.flag()));
     }
 

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param storeFailingMillis for how long its store requests have all failed or hung. A 503 SlowDown is not a failure.
  * @param storedShards shards with a folder on its disk, assigned or not
  * @param requestsPerSecond its store requests over the last few seconds
+ * @param requestShare the store requests a second that the controller lets it use
  */
 public record NodeStatus(
         long storeFailingMillis,
         long freeDiskBytes,
         long totalDiskBytes,
         double requestsPerSecond,
+        double requestShare,
         List<ShardId> storedShards,
         List<CopyStatus> copies,
         List<PrimaryStatus> primaries) {
@@ -47,6 +49,13 @@ public record NodeStatus(
 
         /** Proofs come every 3 s. */
         private static final long PROOF_OVERDUE_MILLIS = 5_000;
+
+        /** A copy may serve while it is seconds behind, as it does on its way back from an absence. */
+        static final long KEEPS_UP_MILLIS = 1_500;
+
+        public boolean keepsUp() {
+            return serving && lagMillis < KEEPS_UP_MILLIS;
+        }
 
         /** The lag to show. A copy that is cut off hears of no checkpoint, and may have been behind since its last proof. */
         public long worstLagMillis() {

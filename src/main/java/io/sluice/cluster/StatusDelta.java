@@ -17,7 +17,7 @@ import java.util.function.Function;
 /** Writes a {@link NodeStatus} as its difference from an earlier one, and reads it back. */
 public final class StatusDelta {
     /** The difference from this is the whole status. */
-    public static final NodeStatus NOTHING = new NodeStatus(0, 0, 0, 0, List.of(), List.of(), List.of());
+    public static final NodeStatus NOTHING = new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of());
 
     private StatusDelta() {}
 
@@ -28,6 +28,7 @@ public final class StatusDelta {
                 status.freeDiskBytes(),
                 status.totalDiskBytes(),
                 status.requestsPerSecond(),
+                status.requestShare(),
                 status.storedShards(),
                 status.copies().stream().map(StatusDelta::blur).toList(),
                 status.primaries().stream()
@@ -43,6 +44,7 @@ public final class StatusDelta {
     public static void write(NodeStatus base, NodeStatus status, Encoder out) {
         out.number(status.storeFailingMillis()).number(status.freeDiskBytes()).number(status.totalDiskBytes());
         out.fixedLong(Double.doubleToLongBits(status.requestsPerSecond()));
+        out.fixedLong(Double.doubleToLongBits(status.requestShare()));
         writeChanges(base.storedShards(), status.storedShards(), id -> id, ShardId::writeTo, out);
         writeChanges(base.copies(), status.copies(), CopyStatus::shard, StatusDelta::write, out);
         writeChanges(base.primaries(), status.primaries(), PrimaryStatus::shard, StatusDelta::write, out);
@@ -53,6 +55,7 @@ public final class StatusDelta {
                 in.number(),
                 in.number(),
                 in.number(),
+                Double.longBitsToDouble(in.fixedLong()),
                 Double.longBitsToDouble(in.fixedLong()),
                 readChanges(base.storedShards(), id -> id, ShardId::readFrom, in),
                 readChanges(base.copies(), CopyStatus::shard, StatusDelta::readCopy, in),
@@ -74,7 +77,7 @@ public final class StatusDelta {
                 termOnly(copy.applied()),
                 termOnly(copy.latest()),
                 true,
-                0,
+                copy.keepsUp() ? 0 : CopyStatus.KEEPS_UP_MILLIS,
                 0,
                 sizeBytes,
                 0,

@@ -7,7 +7,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterView;
-import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
@@ -52,7 +51,10 @@ public final class NodeMetrics {
                 "blob.budget.used",
                 "Store requests a second, lately",
                 () -> status.get().requestsPerSecond());
-        gauge("blob.budget.share", "Store requests a second that this node may use", () -> share(cluster));
+        gauge(
+                "blob.budget.share",
+                "Store requests a second that this node may use",
+                () -> status.get().requestShare());
         gauge("log.interval.stretch", "Factor by which throttling has slowed the log", () -> logStretch);
         gauge("log.unpublished.bytes", "Log that a takeover would replay", () -> writer.unpublishedLogBytes());
         gauge("cleanup.backlog.objects", "Log slots and packs that await deletion", () -> writer.cleanupBacklog());
@@ -160,11 +162,6 @@ public final class NodeMetrics {
 
     private static boolean isActive(PrimaryStatus primary) {
         return primary.state() == NodeStatus.PrimaryState.ACTIVE;
-    }
-
-    private static double share(ClusterView cluster) {
-        Layout.Member self = cluster.layout().nodes().get(cluster.localNode());
-        return self == null ? 0 : self.requestShare();
     }
 
     private Meter gauge(String name, String description, Supplier<Number> value, String... tags) {

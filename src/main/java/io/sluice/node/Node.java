@@ -102,7 +102,13 @@ final class Node {
         catalog = new SharedCatalog(
                 fibers, storedCatalog, transport, this::liveNodes, new Retirement(fibers, bucket)::retire);
         StatusBoard status = new StatusBoard(fibers, bucket, disk);
-        cluster = new ClusterNode(settings, transport, addresses, catalog, status::current);
+        cluster = new ClusterNode(
+                settings,
+                transport,
+                addresses,
+                catalog,
+                status::current,
+                share -> fibers.start(() -> bucket.budget().setShare(share)));
 
         Schemas schemas = new Schemas(catalog);
         LuceneHost host = new LuceneHost(

@@ -35,7 +35,8 @@ final class StatusBoard {
         this.bucket = bucket;
         this.changed = new Signal(fibers);
         this.disk = DiskState.of(shardDisk);
-        this.current = new NodeStatus(0, disk.freeBytes(), disk.totalBytes(), 0, disk.shards(), List.of(), List.of());
+        this.current =
+                new NodeStatus(0, disk.freeBytes(), disk.totalBytes(), 0, 0, disk.shards(), List.of(), List.of());
     }
 
     NodeStatus current() {
@@ -64,6 +65,7 @@ final class StatusBoard {
                     now.freeBytes(),
                     now.totalBytes(),
                     store.requestsPerSecond(),
+                    bucket.budget().share(),
                     now.shards(),
                     replication.copies(),
                     replication.primaries());

@@ -80,8 +80,7 @@ public final class Replication {
 
     private void followLayout() {
         Layout layout = node.cluster().layout();
-        Layout.Member self = layout.nodes().get(node.name());
-        if (self != null) node.bucket().budget().setShare(self.requestShare());
+
         SortedSet<ShardId> copies = new TreeSet<>(roles.keySet());
         layout.shards().forEach((shard, assignment) -> {
             boolean primary = node.name().equals(assignment.primary());

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Link {
     private static final long TICK_MILLIS = 250;
     private static final int CONNECT_TICKS = 4;
-    private static final int HANDSHAKE_TICKS = 12;
+    /** A peer that has just started may have hundreds of handshakes before this one, and a new attempt would queue behind them. */
+    private static final int HANDSHAKE_TICKS = 36;
+
     private static final int RETIRE_TICKS = 6;
     private static final int RETIRED_GRACE_TICKS = 8;
     private static final int IDLE_TICKS = 240;

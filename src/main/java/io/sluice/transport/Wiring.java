@@ -30,7 +30,7 @@ record Wiring(
             SSLEngine engine = tls.createSSLEngine();
             engine.setUseClientMode(caller);
             if (!caller) engine.setNeedClientAuth(true);
-            pipeline.addLast(new SslHandler(engine));
+            pipeline.addLast(new SslHandler(engine, Handshakes.forConnectionIn(lane)));
         }
         // Frames written in one turn of the event loop leave in one system call.
         pipeline.addLast(new FlushConsolidationHandler(64, true), Frame.splitter(), end);

@@ -47,6 +47,7 @@ class StatusDeltaTest {
                 6,
                 7,
                 8.5,
+                9.5,
                 ids,
                 ids.stream()
                         .map(id -> new CopyStatus(

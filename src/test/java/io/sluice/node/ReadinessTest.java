@@ -53,7 +53,7 @@ class ReadinessTest implements Clock, ClusterView {
     }
 
     private void join(String... names) {
-        for (String name : names) nodes.put(name, new Layout.Member(name, "", "", "", true, false, 1));
+        for (String name : names) nodes.put(name, new Layout.Member(name, "", "", "", true, false));
     }
 
     private void place(List<String> loading) {

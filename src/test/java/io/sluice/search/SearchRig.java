@@ -54,7 +54,7 @@ final class SearchRig implements Closeable {
                                     "p", 0, false, i % 2 == 0 ? List.of("a1", "a2") : List.of("b1", "b2"), List.of()));
         }
         for (String name : List.of("client", "p", "a1", "a2", "b1", "b2")) {
-            layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false, 1));
+            layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false));
             nodes.put(name, new RigNode(name, this));
         }
     }

@@ -68,7 +68,7 @@ final class SimController {
         }
         SortedMap<String, Layout.Member> members = new TreeMap<>();
         nodes.forEach(node ->
-                members.put(node.name(), new Layout.Member(node.name(), "", "", "", alive(node.name()), false, 30)));
+                members.put(node.name(), new Layout.Member(node.name(), "", "", "", alive(node.name()), false)));
         if (!members.equals(layout.nodes()) || !shards.equals(layout.shards()))
             layout = new Layout(1, layout.version() + 1, "", members, new TreeMap<>(shards));
         Layout sent = layout;

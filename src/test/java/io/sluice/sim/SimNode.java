@@ -114,6 +114,7 @@ final class SimNode {
         private Layout layout = Layout.NONE;
 
         Run() {
+            context.bucket().budget().setShare(30);
             fibers.start(replication::start);
         }
 

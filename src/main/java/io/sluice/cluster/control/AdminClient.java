@@ -9,19 +9,21 @@ import io.sluice.common.Encoder;
 import io.sluice.common.Failures;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
+import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
+import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** {@link ClusterAdmin} over the transport, with the controller's end of each order. */
 final class AdminClient implements ClusterAdmin {
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
     private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(5);
     private static final String NO_CONTROLLER = "cluster_manager_not_discovered_exception";
     private static final long RETRY_MILLIS = 200;
@@ -56,18 +58,18 @@ final class AdminClient implements ClusterAdmin {
 
     @Override
     public CompletableFuture<ClusterStatus> status() {
-        Layout asked = layout.get();
-        SortedMap<String, NodeStatus> answers = new ConcurrentSkipListMap<>();
-        Stream<String> alive =
-                asked.nodes().values().stream().filter(Layout.Member::alive).map(Layout.Member::name);
-        return CompletableFuture.allOf(Stream.concat(Stream.of(localNode), alive)
-                        .distinct()
-                        .map(node -> transport
-                                .call(node, Actions.FETCH_STATUS, Actions.EMPTY, STATUS_TIMEOUT)
-                                .thenAccept(reply ->
-                                        answers.put(node, StatusDelta.read(StatusDelta.NOTHING, new Decoder(reply)))))
-                        .toArray(CompletableFuture[]::new))
-                .handle((_, _) -> new ClusterStatus(layout.get(), answers));
+        Stream<String> alive = layout.get().nodes().values().stream()
+                .filter(Layout.Member::alive)
+                .map(Layout.Member::name);
+        List<String> asked =
+                Stream.concat(Stream.of(localNode), alive).distinct().toList();
+        return Broadcast.call(transport, asked, Actions.FETCH_STATUS, Actions.EMPTY)
+                .thenApplyAsync(replies -> {
+                    SortedMap<String, NodeStatus> answers = new TreeMap<>();
+                    replies.forEach((node, reply) ->
+                            answers.put(node, StatusDelta.read(StatusDelta.NOTHING, new Decoder(reply))));
+                    return new ClusterStatus(layout.get(), answers);
+                });
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ final class Agent implements AutoCloseable {
     private final Transport transport;
     private final AddressBook addresses;
     private final Supplier<NodeStatus> status;
+    private final DoubleConsumer onShare;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("cluster-agent").daemon().factory());
     private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
@@ -51,11 +53,17 @@ final class Agent implements AutoCloseable {
     // Only the thread uses this.
     private @Nullable Report lastReport;
 
-    Agent(Registration self, Transport transport, AddressBook addresses, Supplier<NodeStatus> status) {
+    Agent(
+            Registration self,
+            Transport transport,
+            AddressBook addresses,
+            Supplier<NodeStatus> status,
+            DoubleConsumer onShare) {
         this.self = self;
         this.transport = transport;
         this.addresses = addresses;
         this.status = status;
+        this.onShare = onShare;
     }
 
     void start() {
@@ -70,6 +78,10 @@ final class Agent implements AutoCloseable {
                     StatusDelta.write(StatusDelta.NOTHING, status.get(), out);
                     return out.toBytes();
                 }));
+    }
+
+    String name() {
+        return self.name();
     }
 
     Layout layout() {
@@ -116,6 +128,7 @@ final class Agent implements AutoCloseable {
 
     private byte[] report(Probe probe) {
         probedAtNanos = System.nanoTime();
+        if (probe.requestShare() > 0) onShare.accept(probe.requestShare());
         accept(probe.deltas());
         nudged.set(false);
         Report base = lastReport != null && lastReport.number() == probe.knownReport() ? lastReport : null;

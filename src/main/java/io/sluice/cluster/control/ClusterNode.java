@@ -11,6 +11,7 @@ import io.sluice.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 
 /** This node's part in the cluster: an {@link Agent} that obeys the controller, and the {@link Office} that may make it one. */
@@ -21,19 +22,23 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
     private final Office office;
     private final ClusterAdmin admin;
 
-    /** @param status called a few times a second, on the thread that also runs the layout's listeners */
+    /**
+     * @param status called a few times a second, on the thread that also runs the layout's listeners
+     * @param onShare told, on that thread, how many store requests a second this node may use
+     */
     public ClusterNode(
             ClusterSettings settings,
             Transport transport,
             AddressBook addresses,
             CatalogService catalog,
-            Supplier<NodeStatus> status) {
+            Supplier<NodeStatus> status,
+            DoubleConsumer onShare) {
         long incarnation = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
         var self = new Registration(
                 settings.name(), settings.zone(), settings.httpUrl(), settings.transportAddress(), incarnation);
         this.name = settings.name();
         this.transport = transport;
-        this.agent = new Agent(self, transport, addresses, status);
+        this.agent = new Agent(self, transport, addresses, status, onShare);
         this.office = new Office(settings, self, transport, addresses, catalog, agent);
         this.admin = new AdminClient(transport, agent::layout, name);
     }

@@ -39,7 +39,7 @@ final class Controller implements Prober.Listener {
 
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
     private static final long CATALOG_RETRY_MILLIS = 1_000;
-    /** Each layout goes to every node, so a larger cluster gathers more changes into each. */
+    /** A larger cluster has more news, and gathers more of it into each plan. */
     private static final int NODES_PER_MILLI_BETWEEN_PLANS = 10;
 
     enum Outcome {
@@ -146,6 +146,11 @@ final class Controller implements Prober.Listener {
         else if (prober.detector.hasSuspects()) planSoon();
     }
 
+    @Override
+    public double requestShare(String node) {
+        return planner == null ? 0 : planner.requestShare(node, clock.nowMillis());
+    }
+
     private void execute(Runnable task) {
         scheduler.execute(() -> runInOffice(task));
     }
@@ -243,7 +248,7 @@ final class Controller implements Prober.Listener {
         plan();
     }
 
-    /** Returns whether the node has joined, returned or restarted. */
+    /** Returns whether the node has joined, returned or restarted, which the layout must say before the node sees it. */
     private boolean feed(Planner target, Report report) {
         Registration node = report.registration();
         long now = clock.nowMillis();
@@ -254,7 +259,7 @@ final class Controller implements Prober.Listener {
         if (report.leaving()) target.onLeaving(node.name());
         target.onStatus(node.name(), report.status(), now);
         target.onComplaints(node.name(), report.unreachable());
-        return arrived;
+        return arrived && (before != null || !target.layout().isAlive(node.name()));
     }
 
     private void planSoon() {
@@ -286,9 +291,10 @@ final class Controller implements Prober.Listener {
             current.onGone(node, now);
         }
         feedCatalog(current);
+        Layout before = current.layout();
         LayoutDelta delta = current.plan(now);
         if (delta == null) return;
-        prober.publish(delta, current.layout());
+        prober.publish(delta, before, current.layout());
         if (delta.nodes().containsValue(Optional.empty())) forgetStrangers();
     }
 

@@ -5,26 +5,27 @@ import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.transport.Transport;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Notices that the controller has stopped probing, so that a dead one need not hold the election until its session expires.
- * It first asks a few other nodes whether they miss the controller too. A node that is itself cut off would otherwise unseat
- * a healthy one.
+ * Only a few nodes keep watch, from every zone, and one first asks the others whether they miss the controller too. A node that is itself cut off would otherwise unseat a healthy one.
  */
 final class ControllerWatch {
-    private static final long MISSED_AFTER_MILLIS = 500;
+    /** How late a probe must be. */
+    private static final long MISSED_AFTER_MILLIS = 300;
     /** Shorter, since the others were probed a little later or earlier. */
-    private static final long WITNESS_MISSES_AFTER_MILLIS = 300;
+    private static final long WITNESS_MISSES_AFTER_MILLIS = 100;
 
     private static final long ASK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final Duration TIMEOUT = Duration.ofMillis(400);
-    private static final int WITNESSES = 8;
+    private static final int WATCHERS = 8;
 
     private final Transport transport;
     private final Agent agent;
@@ -45,20 +46,35 @@ final class ControllerWatch {
     }
 
     void tick() {
-        if (agent.unprobedMillis() < MISSED_AFTER_MILLIS || System.nanoTime() - askedAtNanos < ASK_EVERY_NANOS) return;
+        Layout layout = agent.layout();
+        long gap = Prober.quietGapMillis(layout.nodes().size());
+        if (agent.unprobedMillis() < gap + MISSED_AFTER_MILLIS || System.nanoTime() - askedAtNanos < ASK_EVERY_NANOS)
+            return;
         askedAtNanos = System.nanoTime();
-        List<Layout.Member> members = new ArrayList<>(agent.layout().nodes().values());
-        Collections.shuffle(members);
-        List<Layout.Member> asked =
-                members.stream().filter(Layout.Member::alive).limit(WITNESSES).toList();
+        List<String> asked = watchers(layout);
+        if (asked.size() == WATCHERS && !asked.contains(agent.name())) return;
         AtomicInteger stillNeeded = new AtomicInteger(Math.ceilDiv(asked.size(), 2));
-        for (Layout.Member member : asked) {
+        for (String watcher : asked) {
             transport
-                    .call(member.name(), Actions.TIME_UNPROBED, Actions.EMPTY, TIMEOUT)
+                    .call(watcher, Actions.TIME_UNPROBED, Actions.EMPTY, TIMEOUT)
                     .thenAccept(reply -> {
-                        boolean agrees = new Decoder(reply).number() >= WITNESS_MISSES_AFTER_MILLIS;
+                        boolean agrees = new Decoder(reply).number() >= gap + WITNESS_MISSES_AFTER_MILLIS;
                         if (agrees && stillNeeded.decrementAndGet() == 0) onMissed.run();
                     });
         }
+    }
+
+    /** The first live node of each zone, then the second, and so on. */
+    private static List<String> watchers(Layout layout) {
+        Map<String, Integer> seenInZone = new HashMap<>();
+        Map<String, Integer> ranks = new LinkedHashMap<>();
+        for (Layout.Member member : layout.nodes().values()) {
+            if (member.alive()) ranks.put(member.name(), seenInZone.merge(member.zone(), 1, Integer::sum));
+        }
+        return ranks.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .limit(WATCHERS)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 }

@@ -28,6 +28,7 @@ final class FailureDetector {
         long firstRefusedAtMillis;
         int refusals;
         boolean gone;
+        boolean everAnswered;
 
         /** One closed connection is not enough: the next attempt, which is made at once, tells whether it was the node. */
         boolean refuses() {
@@ -37,6 +38,7 @@ final class FailureDetector {
 
     private final Map<String, Contact> contacts = new TreeMap<>();
     private boolean suspects;
+    private long lastFirstAnswerAtMillis;
 
     /** Starts to watch a node, which is taken to be alive or gone until it shows otherwise. */
     void watch(String node, boolean alive, long nowMillis) {
@@ -53,13 +55,15 @@ final class FailureDetector {
 
     void onAnswer(String node, long sentAtMillis, long nowMillis) {
         Contact contact = Objects.requireNonNull(contacts.get(node));
+        if (!contact.everAnswered) lastFirstAnswerAtMillis = nowMillis;
+        contact.everAnswered = true;
         contact.heardAtMillis = nowMillis;
         contact.answeredProbeSentAtMillis = sentAtMillis;
         contact.refusals = 0;
         contact.gone = false;
     }
 
-    /** Returns whether this is news, which calls for probing everyone at once. */
+    /** Returns whether this is news, which calls for asking for witnesses at once. */
     boolean onRefusal(String node, long nowMillis) {
         Contact contact = Objects.requireNonNull(contacts.get(node));
         suspects |= !contact.gone;
@@ -76,7 +80,7 @@ final class FailureDetector {
     List<String> convict(@Nullable Set<String> registered, long nowMillis) {
         List<String> convicted = new ArrayList<>();
         contacts.forEach((node, contact) -> {
-            if (contact.gone || !(contact.refuses() || nowMillis - contact.heardAtMillis >= SILENCE_MILLIS)) return;
+            if (contact.gone || !(contact.refuses() || nowMillis - silentSince(contact) >= SILENCE_MILLIS)) return;
             if ((registered != null && !registered.contains(node)) || hasWitnesses(contact, registered != null))
                 convicted.add(node);
         });
@@ -101,15 +105,20 @@ final class FailureDetector {
 
     /** Whether most nodes have been out of reach for longer than the coordinator takes to drop a dead one. */
     boolean isCutOff(long nowMillis) {
-        return 2 * count(contact -> !contact.gone && nowMillis - contact.heardAtMillis >= CUT_OFF_MILLIS)
+        return 2 * count(contact -> !contact.gone && nowMillis - silentSince(contact) >= CUT_OFF_MILLIS)
                 > count(contact -> !contact.gone);
+    }
+
+    /** A new controller takes seconds to connect to hundreds of nodes. Those whose turn has not come are not silent. */
+    private long silentSince(Contact contact) {
+        return contact.everAnswered ? contact.heardAtMillis : Math.max(contact.heardAtMillis, lastFirstAnswerAtMillis);
     }
 
     /** The controller's own node is one of the contacts, and always answers. */
     private boolean hasWitnesses(Contact suspect, boolean backed) {
         long since = suspect.refuses()
                 ? suspect.firstRefusedAtMillis
-                : suspect.heardAtMillis + SILENCE_MILLIS - WITNESS_WINDOW_MILLIS;
+                : silentSince(suspect) + SILENCE_MILLIS - WITNESS_WINDOW_MILLIS;
         int witnesses = count(contact -> contact.answeredProbeSentAtMillis >= since && contact.refusals == 0);
         if (!backed) return 2 * witnesses > contacts.size();
         return 2 * witnesses >= count(contact -> !contact.gone) || (suspect.refuses() && witnesses > 1);

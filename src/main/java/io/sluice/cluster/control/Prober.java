@@ -2,6 +2,7 @@ package io.sluice.cluster.control;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
+import io.sluice.cluster.Stamp;
 import io.sluice.common.Failures;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
@@ -15,15 +16,26 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The controller's conversation with the nodes: one probe at a time to each, a few times a second and whenever there is news. */
+/**
+ * The controller's conversation with the nodes: one probe at a time to each, a few times a second. A change makes extra probes
+ * only for the nodes that must act on it and a few more. It reaches the others with their next probe.
+ */
 final class Prober {
     private static final long PROBE_EVERY_MILLIS = 200;
+    private static final long LONGEST_GAP_MILLIS = 500;
+    private static final long GAP_MILLIS_PER_NODE = 2;
+    /** So many nodes can be probed at no real cost, which covers all of a small cluster. */
+    private static final int A_FEW = 16;
+
     private static final Duration TIMEOUT = Duration.ofMillis(FailureDetector.SILENCE_MILLIS);
 
     interface Listener {
         void onReport(Report report, @Nullable Report previous);
 
         void onRefusal();
+
+        /** See {@link Probe#requestShare}. */
+        double requestShare(String node);
     }
 
     private static final class Peer {
@@ -63,6 +75,11 @@ final class Prober {
         this.listener = listener;
     }
 
+    /** The time between probes of a node that holds no primary and has the newest layout. */
+    static long quietGapMillis(int nodes) {
+        return Math.clamp(nodes * GAP_MILLIS_PER_NODE, PROBE_EVERY_MILLIS, LONGEST_GAP_MILLIS);
+    }
+
     void add(String node, String address, boolean alive) {
         peers.computeIfAbsent(node, _ -> new Peer(node, address)).address = address;
         detector.watch(node, alive, clock.nowMillis());
@@ -91,9 +108,10 @@ final class Prober {
                 .toList();
     }
 
-    void publish(LayoutDelta delta, Layout result) {
+    void publish(LayoutDelta delta, Layout before, Layout result) {
         history.add(delta, result);
-        peers.values().stream().filter(peer -> peer.answering).forEach(this::probeNow);
+        Stream<Peer> concerned = delta.concerns(before).map(peers::get).filter(peer -> peer != null && peer.answering);
+        Stream.concat(concerned, aFew()).distinct().forEach(this::probeNow);
     }
 
     void probeNow(String node) {
@@ -102,10 +120,23 @@ final class Prober {
     }
 
     void probeThoseDue() {
-        long due = clock.nowMillis() - PROBE_EVERY_MILLIS;
+        long now = clock.nowMillis();
         peers.values().stream()
-                .filter(peer -> !peer.inFlight && peer.sentAtMillis <= due)
+                .filter(peer -> !peer.inFlight && now - peer.sentAtMillis >= gapMillis(peer))
                 .forEach(this::probeNow);
+    }
+
+    private long gapMillis(Peer peer) {
+        Report last = peer.report;
+        boolean quiet = last != null
+                && peer.answering
+                && last.status().primaries().isEmpty()
+                && !history.isAheadOf(last.layout());
+        return quiet ? quietGapMillis(peers.size()) : PROBE_EVERY_MILLIS;
+    }
+
+    private Stream<Peer> aFew() {
+        return peers.values().stream().filter(peer -> peer.answering).limit(A_FEW);
     }
 
     private void probeNow(Peer peer) {
@@ -121,7 +152,8 @@ final class Prober {
                 .call(
                         peer.name,
                         Actions.PROBE,
-                        new Probe(known == null ? 0 : known.number(), deltas).toBytes(),
+                        new Probe(known == null ? 0 : known.number(), listener.requestShare(peer.name), deltas)
+                                .toBytes(),
                         TIMEOUT)
                 .thenApply(reply -> Report.fromBytes(reply, known))
                 .whenCompleteAsync((report, failure) -> onOutcome(peer, report, failure), thread);
@@ -129,6 +161,7 @@ final class Prober {
 
     private void onOutcome(Peer peer, Report report, @Nullable Throwable failure) {
         if (!peer.equals(peers.get(peer.name))) return;
+        boolean wasAnswering = peer.answering;
         peer.tried = true;
         peer.answering = failure == null;
         if (failure == null) {
@@ -136,11 +169,12 @@ final class Prober {
             peer.report = report;
             detector.onAnswer(peer.name, peer.sentAtMillis, clock.nowMillis());
             listener.onReport(report, previous);
-            peer.wanted |= history.isAheadOf(report.layout());
+            boolean newcomer = !wasAnswering || report.layout().equals(Stamp.NONE);
+            peer.wanted |= newcomer && history.isAheadOf(report.layout());
         } else if (Failures.unwrap(failure) instanceof UnreachableException unreachable && !unreachable.timedOut()) {
             if (detector.onRefusal(peer.name, clock.nowMillis())) {
                 peer.wanted = true;
-                peers.values().stream().filter(other -> other.answering).forEach(this::probeNow);
+                aFew().forEach(this::probeNow);
             }
             listener.onRefusal();
         }

@@ -28,7 +28,7 @@ final class ClusterState {
 
     /** Continues from the last controller's layout. */
     ClusterState(Layout layout, long nowMillis) {
-        layout.nodes().values().forEach(member -> restore(member, nowMillis));
+        layout.nodes().values().forEach(this::restore);
         layout.shards().forEach((id, assignment) -> restore(id, assignment, nowMillis));
     }
 
@@ -96,13 +96,13 @@ final class ClusterState {
                 .equals(Optional.ofNullable(other).map(aspect));
     }
 
-    private void restore(Member member, long nowMillis) {
+    private void restore(Member member) {
         NodeState node = new NodeState(member.name());
         node.zone = member.zone();
         node.httpUrl = member.httpUrl();
         node.transportAddress = member.transportAddress();
         node.alive = member.alive();
-        node.absentSinceMillis = nowMillis;
+
         node.draining = member.draining();
         nodes.put(node.name, node);
         if (member.seat().equals(Layout.Seat.NONE)) return;

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 record CopyHealth(long bytesFetched, CheckpointId applied, boolean failed, long sinceMillis) {
     private static final long FAILED_FOR_MILLIS = 5_000;
     private static final long STALLED_FOR_MILLIS = 60_000;
+    private static final long HELD_BACK_FOR_MILLIS = 600_000;
 
     static CopyHealth observe(@Nullable CopyHealth before, @Nullable CopyStatus copy, long nowMillis) {
         CopyHealth now = copy == null
@@ -19,7 +20,10 @@ record CopyHealth(long bytesFetched, CheckpointId applied, boolean failed, long 
         return stuck ? before : now;
     }
 
-    boolean isHopeless(long nowMillis) {
-        return nowMillis - sinceMillis >= (failed ? FAILED_FOR_MILLIS : STALLED_FOR_MILLIS);
+    /** A copy that has served has nearly all its files, so it is worth a long wait while the shard can do without it. */
+    boolean isHopeless(boolean canBeSpared, long nowMillis) {
+        boolean heldBack = canBeSpared && !applied.equals(CheckpointId.NONE);
+        return nowMillis - sinceMillis
+                >= (failed ? FAILED_FOR_MILLIS : heldBack ? HELD_BACK_FOR_MILLIS : STALLED_FOR_MILLIS);
     }
 }

@@ -9,7 +9,7 @@ import java.util.Set;
 
 /**
  * Adds and drops replicas until each shard is at its goal. A missing copy is added at once. A copy that only moves waits its
- * turn, and the old one stays until the new one serves.
+ * turn, and the old one stays until the new one has caught up.
  */
 final class CopySteps {
     private static final int MAX_LOADS_PER_NODE = 2;
@@ -19,7 +19,7 @@ final class CopySteps {
     private final Set<ShardState> moving = new HashSet<>();
 
     void advance(ShardState shard, int nodeCount, long nowMillis) {
-        shard.loading.removeIf(node -> node.serves(shard));
+        shard.loading.removeIf(node -> node.keepsUpWith(shard));
         shunHopeless(shard, nowMillis);
         if (shard.goal().isEmpty()) return;
         dropSurplus(shard);
@@ -40,16 +40,18 @@ final class CopySteps {
         List<NodeState> copies = shard.copies();
         boolean othersManage =
                 shard.isIn(PrimaryState.ACTIVE) && copies.stream().anyMatch(node -> node.serves(shard));
+        boolean aReplicaServes = shard.replicas.stream().anyMatch(node -> node.serves(shard));
         for (NodeState node : copies) {
             CopyHealth health = CopyHealth.observe(shard.ailing.remove(node), node.copies.get(shard.id), nowMillis);
             if (!node.alive || node.serves(shard) || !(othersManage || health.failed())) continue;
             shard.ailing.put(node, health);
-            if (health.isHopeless(nowMillis) && !shard.shuns(node)) shard.shun(node, nowMillis);
+            if (health.isHopeless(aReplicaServes, nowMillis) && !shard.shuns(node)) shard.shun(node, nowMillis);
         }
     }
 
     private static void dropSurplus(ShardState shard) {
-        int stillNeeded = Group.count(shard.goal(), node -> node.alive && !node.serves(shard));
+        int stillNeeded =
+                Group.count(shard.goal(), node -> node.alive && (!node.serves(shard) || shard.loading.contains(node)));
         List<NodeState> bestFirst = shard.replicas.stream()
                 .filter(node -> !shard.goal().contains(node) && !node.equals(shard.releasing))
                 .sorted(Comparator.comparing((NodeState node) -> !node.serves(shard))

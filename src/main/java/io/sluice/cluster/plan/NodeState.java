@@ -20,7 +20,7 @@ final class NodeState {
     String httpUrl = "";
     String transportAddress = "";
     boolean alive;
-    long absentSinceMillis;
+
     boolean draining;
     boolean leaving;
     /** Cut off from the store or from its peers, though it answers the controller. */
@@ -80,6 +80,11 @@ final class NodeState {
         return alive && copy != null && copy.serving() && copy.failure() == null && holds(shard);
     }
 
+    boolean keepsUpWith(ShardState shard) {
+        CopyStatus copy = copies.get(shard.id);
+        return copy != null && copy.keepsUp() && serves(shard);
+    }
+
     /** Leaves room for the copies that are on their way, and a quarter more for merges. */
     boolean hasRoomFor(ShardState shard) {
         if (status.totalDiskBytes() == 0 || holds(shard) || stores(shard)) return true;
@@ -91,8 +96,8 @@ final class NodeState {
         return status.freeDiskBytes() - reserveBytes >= incomingBytes + incomingBytes / 4;
     }
 
-    Layout.Member toMember(double requestShare) {
+    Layout.Member toMember() {
         Layout.Seat seat = group == null ? Layout.Seat.NONE : new Layout.Seat(group.id, isWriter());
-        return new Layout.Member(name, zone, httpUrl, transportAddress, alive, draining, requestShare, seat);
+        return new Layout.Member(name, zone, httpUrl, transportAddress, alive, draining, seat);
     }
 }

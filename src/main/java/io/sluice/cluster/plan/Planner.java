@@ -34,28 +34,28 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
     /** After a full restart, nodes get this long after the last one joined to bring their disks. */
     private static final long JOIN_WAIT_MILLIS = 3_000;
-    /** Nodes that were lost together are replaced together, in one regrouping. */
-    private static final long LOST_TOGETHER_MILLIS = 1_000;
 
     private static final long REGROUP_EVERY_MILLIS = 5_000;
-    private static final long SHARE_EVERY_MILLIS = 500;
 
     private final String controller;
     private final long epoch;
-    private final long replaceAfterMillis;
+
     private final ClusterState state;
     private final Troubles troubles = new Troubles();
     private final CopySteps copySteps = new CopySteps();
     private final RequestShares shares;
     private final SortedMap<ShardId, Optional<Assignment>> shardChanges = new TreeMap<>();
-    private final Set<NodeState> absent = new LinkedHashSet<>();
+    /** The nodes whose entry in the layout may be out of date. */
+    private final Set<String> touchedNodes = new LinkedHashSet<>();
+
+    private final Absences absences;
     private final Set<NodeState> leaving = new LinkedHashSet<>();
 
     private Layout layout;
     private boolean coldStart;
     private long lastJoinMillis;
     private long regroupAtMillis = Long.MIN_VALUE;
-    private long shareAtMillis = Long.MIN_VALUE;
+
     private int lastSweptGroup;
 
     /**
@@ -69,19 +69,26 @@ public final class Planner {
         this.epoch = epoch;
         this.layout = previous;
         this.shares = new RequestShares(storeRps);
-        this.replaceAfterMillis = replaceAfter.toMillis();
+        this.absences = new Absences(replaceAfter);
         this.state = new ClusterState(previous, nowMillis);
         this.coldStart = previous.shards().isEmpty();
         this.lastJoinMillis = nowMillis;
         for (NodeState node : state.nodes.values()) {
             node.controller = node.name.equals(controller);
-            if (!node.alive) absent.add(node);
+            if (!node.alive) absences.onGone(node, nowMillis);
+            shares.review(node, nowMillis);
         }
     }
 
     /** The result of the last plan. */
     public Layout layout() {
         return layout;
+    }
+
+    /** The store requests a second that the node may use, or 0 if it is not a member. */
+    public double requestShare(String name, long nowMillis) {
+        NodeState node = state.nodes.get(name);
+        return node == null ? 0 : shares.shareOf(node, nowMillis);
     }
 
     /** Every shard that should exist, in a fixed order, with its number of replicas. */
@@ -114,7 +121,7 @@ public final class Planner {
         node.controller = node.name.equals(controller);
         if (!node.alive) troubles.onReturn(node, nowMillis);
         node.alive = true;
-        absent.remove(node);
+        absences.onReturn(node);
         touch(node);
     }
 
@@ -123,12 +130,12 @@ public final class Planner {
         if (node == null || !node.alive) return;
         node.alive = false;
         node.leaving = false;
-        node.absentSinceMillis = nowMillis;
+
         node.setStatus(StatusDelta.NOTHING);
         node.assigned.stream().filter(shard -> !node.equals(shard.primary)).forEach(shard -> shard.loading.add(node));
         troubles.forget(node);
         leaving.remove(node);
-        absent.add(node);
+        absences.onGone(node, nowMillis);
         touch(node);
     }
 
@@ -145,6 +152,7 @@ public final class Planner {
         if (node == null) return;
         state.setStatus(node, status);
         troubles.onStatus(node, nowMillis);
+        shares.review(node, nowMillis);
     }
 
     /** The nodes that one node cannot reach at present. */
@@ -185,7 +193,7 @@ public final class Planner {
             advance(nowMillis);
         }
         if (releaseLeavers(nowMillis)) advance(nowMillis);
-        return publish(nowMillis);
+        return publish();
     }
 
     private @Nullable NodeState living(String name) {
@@ -195,7 +203,7 @@ public final class Planner {
 
     private void touch(NodeState node) {
         state.touch(node);
-        shareAtMillis = Long.MIN_VALUE;
+        touchedNodes.add(node.name);
     }
 
     private void regroupSoon() {
@@ -203,15 +211,12 @@ public final class Planner {
     }
 
     private void removeLongAbsent(long nowMillis) {
-        long deadline = nowMillis - replaceAfterMillis;
-        if (absent.isEmpty() || absent.iterator().next().absentSinceMillis > deadline) return;
-        for (NodeState node : List.copyOf(absent)) {
-            if (node.absentSinceMillis > deadline + LOST_TOGETHER_MILLIS) break;
-            absent.remove(node);
+        for (NodeState node : absences.giveUp(state.nodes.size(), nowMillis)) {
             touch(node);
             state.remove(node);
+            shares.forget(node);
+            regroupSoon();
         }
-        regroupSoon();
     }
 
     private boolean waitsForDisks(long nowMillis) {
@@ -227,7 +232,9 @@ public final class Planner {
 
     private void regroup(long nowMillis) {
         regroupAtMillis = nowMillis + REGROUP_EVERY_MILLIS;
-        shareAtMillis = Long.MIN_VALUE;
+        // The first index deals the nodes afresh, so there is no need to as each one joins.
+        if (state.shards.isEmpty()) return;
+        touchedNodes.addAll(state.nodes.keySet());
         boolean placed =
                 state.shards.values().stream().anyMatch(shard -> !shard.goal().isEmpty());
         List<NodeState> nodes = state.nodes.values().stream()
@@ -255,6 +262,7 @@ public final class Planner {
             if (!group.stale) continue;
             group.stale = false;
             group.electWriter();
+            group.members.forEach(node -> touchedNodes.add(node.name));
             Goals.update(group, state.nodes.values());
             state.unsettled.addAll(group.shards);
         }
@@ -263,17 +271,22 @@ public final class Planner {
 
     /** Returns whether the shard has settled. */
     private boolean advance(ShardState shard, long nowMillis) {
-        NodeState before = shard.primary;
+
         PrimarySteps.advance(shard, nowMillis);
-        if (!Objects.equals(before, shard.primary)) shareAtMillis = Long.MIN_VALUE;
+
         copySteps.advance(shard, state.nodes.size(), nowMillis);
         Assignment assignment = shard.toAssignment();
-        if (assignment.equals(layout.shards().get(shard.id))) shardChanges.remove(shard.id);
-        else shardChanges.put(shard.id, Optional.of(assignment));
+        if (assignment.equals(layout.shards().get(shard.id))) {
+            shardChanges.remove(shard.id);
+        } else {
+            shardChanges.put(shard.id, Optional.of(assignment));
+            shard.copies().forEach(node -> shares.review(node, nowMillis));
+        }
         return shard.isIn(PrimaryState.ACTIVE)
                 && shard.primary != null
                 && shard.isMeantToLead(shard.primary)
                 && shard.replicas.size() + 1 == shard.goal().size()
+                && shard.loading.stream().noneMatch(node -> node.alive)
                 && shard.goal().stream().allMatch(node -> node.alive ? node.serves(shard) : node.holds(shard));
     }
 
@@ -290,18 +303,13 @@ public final class Planner {
         return node.equals(shard.releasing) || (node.equals(shard.primary) && hasTaker);
     }
 
-    private @Nullable LayoutDelta publish(long nowMillis) {
+    private @Nullable LayoutDelta publish() {
         SortedMap<String, Optional<Member>> memberChanges = new TreeMap<>();
-        if (nowMillis >= shareAtMillis) {
-            shareAtMillis = nowMillis + SHARE_EVERY_MILLIS;
-            shares.share(state.nodes.values(), nowMillis).forEach((node, share) -> {
-                Member member = node.toMember(share);
-                if (!member.equals(layout.nodes().get(node.name))) memberChanges.put(node.name, Optional.of(member));
-            });
-            layout.nodes().keySet().stream()
-                    .filter(name -> !state.nodes.containsKey(name))
-                    .forEach(name -> memberChanges.put(name, Optional.empty()));
+        for (String name : touchedNodes) {
+            Member member = state.nodes.containsKey(name) ? state.node(name).toMember() : null;
+            if (!Objects.equals(member, layout.nodes().get(name))) memberChanges.put(name, Optional.ofNullable(member));
         }
+        touchedNodes.clear();
         if (layout.epoch() == epoch && memberChanges.isEmpty() && shardChanges.isEmpty()) return null;
         Stamp next = new Stamp(epoch, layout.epoch() == epoch ? layout.version() + 1 : 1);
         LayoutDelta delta =

@@ -2,55 +2,63 @@ package io.sluice.cluster.plan;
 
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * Shares the store's request cap among the nodes. Each gets its steady need, and half of what is left in proportion to that.
- * The other half goes to those that are loading, merging or taking over. Shares move in coarse steps, so that a change on one
- * node rarely changes the others' part of the layout.
+ * The other half goes to those that are loading, merging or taking over. It keeps running totals, so that a change on one
+ * node costs no work for the others.
  */
 final class RequestShares {
     private static final double UNCAPPED = 1_000_000;
-    private static final double WRITER_NEED = 12;
-    private static final double NEED_PER_WRITER_FOLLOWED = 2;
-    private static final double IDLE_NEED = 1;
+    private static final int WRITER_NEED = 12;
+    private static final int NEED_PER_WRITER_FOLLOWED = 2;
+    private static final int IDLE_NEED = 1;
     private static final long STAYS_BUSY_MILLIS = 5_000;
-    private static final double STEPS_PER_DOUBLING = 8;
 
     private final double cap;
-    private final Map<NodeState, Long> busyUntilMillis = new HashMap<>();
+    private final Map<NodeState, Integer> needs = new HashMap<>();
+    /** The soonest first. */
+    private final LinkedHashMap<NodeState, Long> busyUntilMillis = new LinkedHashMap<>();
+
+    private int totalNeed;
 
     /** A cap of 0 means none. */
     RequestShares(double cap) {
         this.cap = cap;
     }
 
-    Map<NodeState, Double> share(Collection<NodeState> nodes, long nowMillis) {
-        Map<NodeState, Double> shares = new LinkedHashMap<>();
-        nodes.forEach(node -> shares.put(node, cap == 0 ? UNCAPPED : need(node)));
-        if (cap == 0 || nodes.isEmpty()) return shares;
-        busyUntilMillis.values().removeIf(until -> until <= nowMillis);
-        nodes.stream()
-                .filter(RequestShares::isBusy)
-                .forEach(node -> busyUntilMillis.put(node, nowMillis + STAYS_BUSY_MILLIS));
-        double needed =
-                shares.values().stream().mapToDouble(Double::doubleValue).sum();
-        double factor = roundDown(cap <= needed ? cap / needed : (cap + needed) / 2 / needed);
-        double extra = busyUntilMillis.isEmpty() ? 0 : roundDown((cap - needed * factor) / busyUntilMillis.size());
-        shares.replaceAll((node, need) -> need * factor + (busyUntilMillis.containsKey(node) ? extra : 0));
-        return shares;
+    /** Call it when the node's status or shards change. */
+    void review(NodeState node, long nowMillis) {
+        int need = need(node);
+        totalNeed += need - Objects.requireNonNullElse(needs.put(node, need), 0);
+        if (isBusy(node)) busyUntilMillis.putLast(node, nowMillis + STAYS_BUSY_MILLIS);
+    }
+
+    void forget(NodeState node) {
+        totalNeed -= Objects.requireNonNullElse(needs.remove(node), 0);
+        busyUntilMillis.remove(node);
+    }
+
+    double shareOf(NodeState node, long nowMillis) {
+        if (cap == 0) return UNCAPPED;
+        while (!busyUntilMillis.isEmpty() && busyUntilMillis.firstEntry().getValue() <= nowMillis)
+            busyUntilMillis.pollFirstEntry();
+        double forBusy = Math.max(0, cap - totalNeed) / 2;
+        double steady = (cap - forBusy) * needs.getOrDefault(node, 0) / Math.max(1, totalNeed);
+        return busyUntilMillis.containsKey(node) ? steady + forBusy / busyUntilMillis.size() : steady;
     }
 
     /** An absent node keeps its share: it may only be cut off from the controller, and still serving. */
-    private static double need(NodeState node) {
+    private static int need(NodeState node) {
         Set<NodeState> writers = new HashSet<>();
         node.assigned.forEach(shard -> writers.add(shard.primary));
-        double asWriter = writers.remove(node) ? WRITER_NEED : 0;
+        int asWriter = writers.remove(node) ? WRITER_NEED : 0;
         return Math.max(IDLE_NEED, asWriter + NEED_PER_WRITER_FOLLOWED * writers.size());
     }
 
@@ -58,15 +66,9 @@ final class RequestShares {
         if (!node.alive) return false;
         for (ShardState shard : node.assigned) {
             PrimaryStatus primary = shard.statusOn(shard.primary);
-            if (!node.serves(shard) || (primary != null && primary.mergesInFlight() > 0)) return true;
+            if (!node.keepsUpWith(shard) || (primary != null && primary.mergesInFlight() > 0)) return true;
             if (node.equals(shard.primary) && !shard.isIn(PrimaryState.ACTIVE)) return true;
         }
         return false;
-    }
-
-    private static double roundDown(double value) {
-        if (value <= 0) return 0;
-        return StrictMath.pow(
-                2, Math.floor(StrictMath.log(value) / StrictMath.log(2) * STEPS_PER_DOUBLING) / STEPS_PER_DOUBLING);
     }
 }

@@ -91,7 +91,7 @@ final class ShardState {
     }
 
     void addReplica(NodeState node) {
-        if (!node.serves(this)) loading.add(node);
+        if (!node.keepsUpWith(this)) loading.add(node);
         replicas.add(node);
         node.assigned.add(this);
     }

@@ -7,13 +7,13 @@ import io.sluice.common.Json;
 import io.sluice.common.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
+import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class NodeReports {
     private static final Transport.Action DOCS = new Transport.Action("admin.docs", Transport.Lane.CONTROL);
     private static final Transport.Action PROCESS = new Transport.Action("admin.process", Transport.Lane.CONTROL);
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private final ClusterView cluster;
     private final Transport transport;
@@ -91,13 +90,11 @@ final class NodeReports {
 
     /** A node that does not answer in time is left out. */
     private CompletableFuture<Map<String, JsonNode>> ask(Transport.Action action, Collection<String> nodes) {
-        Map<String, JsonNode> answers = new ConcurrentSkipListMap<>();
-        return CompletableFuture.allOf(nodes.stream()
-                        .map(node -> transport
-                                .call(node, action, new byte[0], TIMEOUT)
-                                .thenAccept(answer -> answers.put(node, Json.parse(answer))))
-                        .toArray(CompletableFuture<?>[]::new))
-                .handle((_, _) -> answers);
+        return Broadcast.call(transport, nodes, action, new byte[0]).thenApplyAsync(replies -> {
+            Map<String, JsonNode> answers = new TreeMap<>();
+            replies.forEach((node, reply) -> answers.put(node, Json.parse(reply)));
+            return answers;
+        });
     }
 
     private ObjectNode localDocs() {

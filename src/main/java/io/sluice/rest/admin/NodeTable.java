@@ -81,7 +81,7 @@ final class NodeTable {
             .offer(
                     "blob.share",
                     "the blob store requests a second that it may use",
-                    row -> row.member().requestShare());
+                    row -> row.status().requestShare());
 
     private NodeTable() {}
 

@@ -70,10 +70,10 @@ record StatusEndpoints(ClusterView cluster, HealthWatch watch) {
         out.put("name", member.name())
                 .put("zone", member.zone())
                 .put("answers", status != null)
-                .put("draining", member.draining())
-                .put("request_share", member.requestShare());
+                .put("draining", member.draining());
         if (status == null) return;
-        out.put("requests_per_second", status.requestsPerSecond())
+        out.put("request_share", status.requestShare())
+                .put("requests_per_second", status.requestsPerSecond())
                 .put("store_failing_millis", status.storeFailingMillis())
                 .put("primaries", status.primaries().size())
                 .put("copies", status.copies().size())

@@ -59,7 +59,9 @@ public final class CopyChooser {
             int tier = preference.tier(node, node.equals(assignment.primary()), local);
             if (tier == Preference.EXCLUDED || target.tried(node)) continue;
             Peer peer = peers.get(node);
-            boolean likely = local ? servesHere(shard, search) : looksWell(peer, shard, layout, assignment, now);
+            boolean likely = local
+                    ? servesHere(shard, search) && !assignment.loading().contains(node)
+                    : looksWell(peer, shard, layout, assignment, now);
             if (!likely) tier += DOUBTFUL;
             if (best != null && tier > best.tier()) continue;
             double cost = cost(peer, local, preference, called, now);

@@ -37,6 +37,7 @@ public final class Peers {
         void expired();
     }
 
+    private final ClusterView cluster;
     private final Transport transport;
     private final Peer self;
     private final Counter extraCalls;
@@ -46,6 +47,7 @@ public final class Peers {
 
     public Peers(ClusterView cluster, Transport transport, ShardSearcher local, MeterRegistry meters) {
         this.extraCalls = meters.counter("sluice.search.extra.calls");
+        this.cluster = cluster;
         this.transport = transport;
         this.self = new Peer(cluster.localNode(), local, System.nanoTime());
         cluster.onChange(layout -> others.keySet().retainAll(layout.nodes().keySet()));
@@ -109,7 +111,8 @@ public final class Peers {
         long now = System.nanoTime();
         for (Call call : calls) call.check(now);
         for (Peer peer : others.values()) {
-            if (peer.silent(now)) ping(peer, now, now);
+            // Every node would keep dialling every absent one, and the layout will say when it is back.
+            if (peer.silent(now) && cluster.layout().isAlive(peer.name)) ping(peer, now, now);
         }
     }
 

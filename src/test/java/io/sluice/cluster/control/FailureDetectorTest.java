@@ -16,6 +16,7 @@ class FailureDetectorTest {
     @BeforeEach
     void watch() {
         NODES.forEach(node -> detector.watch(node, true, 0));
+        NODES.forEach(node -> answer(0, node));
     }
 
     @Test
@@ -39,6 +40,18 @@ class FailureDetectorTest {
         answer(2_900, "self", "b", "c", "d");
         assertThat(detector.convict(null, 2_999)).isEmpty();
         assertThat(detector.convict(null, 3_000)).containsExactly("a");
+    }
+
+    @Test
+    void aNodeIsNotSilentWhileANewControllerIsStillReachingOthers() {
+        NODES.forEach(detector::forget);
+        NODES.forEach(node -> detector.watch(node, true, 0));
+        answer(2_000, "self", "b");
+        answer(4_000, "self", "b", "c");
+        answer(6_500, "self", "b", "c", "d");
+        assertThat(detector.convict(NODES, 6_500)).isEmpty();
+        answer(9_500, "self", "b", "c", "d");
+        assertThat(detector.convict(NODES, 9_500)).containsExactly("a");
     }
 
     @Test

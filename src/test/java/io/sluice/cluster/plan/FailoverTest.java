@@ -171,6 +171,65 @@ class FailoverTest {
     }
 
     @Test
+    void aCopyThatIsHeldBackIsLeftToCatchUpWhileAnotherReplicaServes() {
+        cluster.change(replica, node -> node.heldBack = true);
+        cluster.run(Duration.ofMinutes(9));
+        assertThat(cluster.copiesOn(replica)).hasSameElementsAs(shards);
+        assertThat(cluster.bucket.downloads).isEqualTo(64);
+        cluster.run(Duration.ofSeconds(70));
+        assertThat(cluster.copiesOn(replica)).isEmpty();
+        cluster.assertHealthy();
+    }
+
+    @Test
+    void aShardsOnlyReplicaIsReplacedAfterAMinuteOfBeingHeldBack() {
+        var sized = new PlannedCluster(4, 0).index("a", 1, 1);
+        String only =
+                sized.layout().shards().get(new ShardId("a", 0)).replicas().getFirst();
+        sized.change(only, node -> node.heldBack = true);
+        sized.run(Duration.ofSeconds(70));
+        assertThat(sized.copiesOn(only)).isEmpty();
+        sized.assertHealthy();
+    }
+
+    @Test
+    void aReturningCopyCountsAsLoadingUntilItHasCaughtUp() {
+        cluster.kill(replica);
+        cluster.disks.remove(replica);
+        cluster.settle().start(replica);
+        cluster.change(replica, node -> node.lagMillis = 7_000);
+        assertThat(cluster.settle().layout().shards().get(shards.getFirst()).loading())
+                .containsExactly(replica);
+        cluster.change(replica, node -> node.lagMillis = 100);
+        cluster.settle().assertHealthy();
+    }
+
+    @Test
+    void aLostZoneIsWaitedForAndSoAreItsLastNodesToReturn() {
+        var before = cluster.copySets();
+        List<String> zone = List.of(name(1), name(4), name(7), name(10));
+        zone.forEach(cluster::kill);
+        cluster.run(Duration.ofMinutes(5));
+        for (String node : zone) {
+            cluster.start(node);
+            cluster.run(Duration.ofSeconds(15));
+        }
+        cluster.assertHealthy();
+        assertThat(cluster.copySets()).isEqualTo(before);
+        assertThat(cluster.bucket.downloads).isEqualTo(64);
+    }
+
+    @Test
+    void drainingTheNodesOfALostZoneEndsTheWait() {
+        List<String> zone = List.of(name(1), name(4), name(7), name(10));
+        zone.forEach(cluster::kill);
+        zone.forEach(node -> cluster.planner.drain(node, true));
+        cluster.run(Duration.ofSeconds(30));
+        cluster.assertHealthy();
+        zone.forEach(node -> assertThat(cluster.copiesOn(node)).isEmpty());
+    }
+
+    @Test
     void afterAFullRestartCopiesReturnToTheirDisks() {
         var before = cluster.copySets();
         cluster.stopAll(name(7));

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** One run of a node's replication side, reduced to how it answers orders. Each {@link #step} is a moment of its time. */
 final class FakeReplication {
@@ -37,6 +38,11 @@ final class FakeReplication {
     boolean primariesFail;
     boolean stalled;
     boolean slow;
+    /** Its copies keep their checkpoint, but get no newer one. */
+    boolean heldBack;
+
+    long lagMillis;
+    Predicate<ShardId> merging = _ -> false;
 
     private final Bucket bucket;
     private final Map<ShardId, Integer> stepsLeft = new HashMap<>();
@@ -71,7 +77,8 @@ final class FakeReplication {
                 else release(shard);
                 copies.add(follow(shard));
             }
-            return new NodeStatus(storeFailingMillis, freeDiskBytes, 1L << 50, 0, List.copyOf(disk), copies, primaries);
+            return new NodeStatus(
+                    storeFailingMillis, freeDiskBytes, 1L << 50, 0, 0, List.copyOf(disk), copies, primaries);
         }
     }
 
@@ -92,7 +99,8 @@ final class FakeReplication {
                 bucket.owners.put(shard, owner);
             }
         }
-        return new PrimaryStatus(shard, state, owner.term(), new CheckpointId(owner.term(), 1), 0);
+        return new PrimaryStatus(
+                shard, state, owner.term(), new CheckpointId(owner.term(), 1), merging.test(shard) ? 1 : 0);
     }
 
     private void release(ShardId shard) {
@@ -112,15 +120,16 @@ final class FakeReplication {
             bytesFetched++;
             if (!slow) stepsLeft.merge(shard, -1, Integer::sum);
         }
-        boolean serving = stepsLeft.get(shard) == 0 && !diskFailed;
+        boolean loaded = stepsLeft.get(shard) == 0 && !diskFailed;
+        boolean serving = loaded && !heldBack;
         busy |= !serving;
-        CheckpointId applied = serving ? new CheckpointId(owner.term(), 1) : CheckpointId.NONE;
+        CheckpointId applied = loaded ? new CheckpointId(owner.term(), 1) : CheckpointId.NONE;
         return new CopyStatus(
                 shard,
                 applied,
                 applied,
                 serving,
-                0,
+                lagMillis,
                 0,
                 SHARD_BYTES,
                 0,

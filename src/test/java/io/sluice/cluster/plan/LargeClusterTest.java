@@ -58,9 +58,9 @@ class LargeClusterTest {
         assertWhole(cluster.settle(), nodes / 4);
         assertThat(cluster.bucket.downloads).isEqualTo(shards * 4);
 
-        measure(cluster, "zone lost for good, with 62 s of plans", 1, () -> {
+        measure(cluster, "zone lost for good, with 602 s of plans", 1, () -> {
             zone.forEach(cluster::kill);
-            cluster.run(Duration.ofSeconds(62));
+            cluster.run(Duration.ofSeconds(602));
             cluster.settle().assertHealthy();
         });
         assertThat(cluster.writers()).hasSize(Math.ceilDiv(nodes - zone.size(), 4));

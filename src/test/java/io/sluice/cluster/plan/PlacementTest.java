@@ -193,12 +193,12 @@ class PlacementTest {
         cluster.layout()
                 .nodes()
                 .values()
-                .forEach(node -> assertThat(node.requestShare())
+                .forEach(node -> assertThat(cluster.share(node.name()))
                         .isGreaterThan(cluster.writers().contains(node.name()) ? 12 : 2));
         cluster.start(name(12));
         cluster.change(name(12), node -> node.slow = true);
         cluster.run(Duration.ofSeconds(1));
-        assertThat(cluster.layout().nodes().get(name(12)).requestShare()).isGreaterThan(25);
+        assertThat(cluster.share(name(12))).isGreaterThan(25);
     }
 
     private static boolean zoneHasAllOfItsGroup(PlannedCluster cluster, String node) {

@@ -140,6 +140,10 @@ final class PlannedCluster {
         return delta != null && !delta.shards().isEmpty();
     }
 
+    double share(String node) {
+        return planner.requestShare(node, nowMillis);
+    }
+
     Set<String> writers() {
         return layout.shards().values().stream()
                 .map(Assignment::primary)
@@ -223,9 +227,7 @@ final class PlannedCluster {
                 awake.addAll(assignment.copies());
             });
         });
-        assertThat(layout.nodes().values().stream()
-                        .mapToDouble(Layout.Member::requestShare)
-                        .sum())
+        assertThat(layout.nodes().keySet().stream().mapToDouble(this::share).sum())
                 .isLessThanOrEqualTo(cap + 1e-6);
     }
 }

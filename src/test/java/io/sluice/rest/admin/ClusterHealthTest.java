@@ -88,6 +88,7 @@ class ClusterHealthTest {
                 0,
                 0,
                 0,
+                0,
                 List.of(),
                 replica(serving).copies(),
                 List.of(new PrimaryStatus(SHARD, state, 1, APPLIED, 0)));
@@ -95,6 +96,7 @@ class ClusterHealthTest {
 
     private static NodeStatus replica(boolean serving) {
         return new NodeStatus(
+                0,
                 0,
                 0,
                 0,

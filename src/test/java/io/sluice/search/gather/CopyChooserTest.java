@@ -32,7 +32,7 @@ class CopyChooserTest implements ClusterView, LocalCopies {
         layout.shards()
                 .put(shard.id(), new Layout.Assignment("primary", 0, false, List.of("here", "other"), List.of()));
         for (String name : List.of("primary", "here", "other"))
-            layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false, 1));
+            layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false));
     }
 
     private String chosen(String preference, long queueMillis) {
