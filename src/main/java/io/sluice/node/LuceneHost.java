@@ -72,8 +72,7 @@ final class LuceneHost implements ShardHost {
     public Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
             throws IOException {
         // The log may use fields that are newer than the base's mapping.
-        if (records.isEmpty()) requireMapping(shard, base == null ? 0 : base.mappingVersion());
-        else refreshCatalog(shard);
+        requireMapping(shard, Math.max(base == null ? 0 : base.mappingVersion(), Primaries.mappingVersion(records)));
         return primaries.promote(shard, Objects.requireNonNull(opened.get(shard)), term, base, records, link);
     }
 

@@ -20,7 +20,7 @@ import io.sluice.common.Failures;
 import io.sluice.common.ShardId;
 import io.sluice.format.Keys;
 import io.sluice.index.IndexResources;
-import io.sluice.index.IndexWarmUp;
+import io.sluice.warmup.WarmUp;
 import io.sluice.index.LocalCopies;
 import io.sluice.mapping.Schemas;
 import io.sluice.metrics.MeteredStore;
@@ -84,10 +84,9 @@ final class Node {
                 security);
         ShardDisk disk = new ShardDisk(options.directory);
         IndexResources resources = new IndexResources();
-        CompletableFuture<Void> warm =
-                fibers.run(() -> fibers.perform(() -> IndexWarmUp.run(disk.scratch(), resources)));
-
         S3Settings store = options.store.toSettings(options.name, security);
+        WarmUp warmUp = new WarmUp(disk.scratch(), options.warmUpRounds, security != null || store.usesTls());
+
         BlobStore urgent = new S3BlobStore(store);
         requireAccess(urgent);
         BlobStore bulk = new S3BlobStore(store);
@@ -125,15 +124,7 @@ final class Node {
         replication = new Replication(context);
         List<Route> routes = routes(schemas);
 
-        // A full disk must not keep the node from serving what it has, so a failed warm-up is only noted.
-        warm.handle((_, failure) -> {
-                    if (failure != null)
-                        LOG.warn(
-                                "could not warm up: {}",
-                                Failures.unwrap(failure).toString());
-                    return true;
-                })
-                .join();
+        warmUp.awaitOpeningRounds();
         Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
         fibers.run(replication::start).join();
         fibers.start(storedCatalog::keepFresh);

@@ -63,6 +63,11 @@ public final class NodeCommand implements Callable<Integer> {
             description = "How long a node may be absent before its replicas are built elsewhere.")
     Duration replaceAfter;
 
+    @Option(
+            names = "--warm-up-rounds",
+            description = "How often to rehearse writes on a scratch shard after starting, so that a failover is quick.")
+    int warmUpRounds = 64;
+
     @Mixin
     S3Options store;
 
@@ -72,6 +77,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (cleanupGrace.toMillis() < 1_000) throw new IllegalArgumentException("--cleanup-grace must be at least 1s");
+        if (warmUpRounds < 0) throw new IllegalArgumentException("--warm-up-rounds cannot be negative");
         if (advertise == null && java.net.InetAddress.getByName(bind).isAnyLocalAddress()) {
             throw new IllegalArgumentException(
                     "with --bind " + bind + ", give --advertise so that other nodes can find this one");

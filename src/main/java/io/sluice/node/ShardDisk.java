@@ -29,7 +29,7 @@ final class ShardDisk {
     }
 
     Path scratch() {
-        return trash.resolve("scratch");
+        return shards.resolveSibling("scratch");
     }
 
     List<ShardId> stored() throws IOException {

@@ -77,6 +77,11 @@ public final class Primaries implements AutoCloseable {
         return PrimaryShard.open(term, storage, base, records, link, host);
     }
 
+    /** The mapping version that it takes to replay these records. A shard's versions never fall, so the last one tells. */
+    public static long mappingVersion(List<byte[]> records) {
+        return records.isEmpty() ? 0 : LogRecord.parse(records.getLast()).mappingVersion();
+    }
+
     private void startedOrStopped(ShardId shard, PrimaryShard primary, Mappings mappings) {
         active.compute(shard, (_, queue) -> {
             if (primary.isActive()) return new ShardQueue(primary, mappings, capacity.pools(shard.indexUuid()));

@@ -3,6 +3,7 @@ package io.sluice.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.shard.IndexFile;
+import io.sluice.shard.PrimaryLink;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -120,9 +121,27 @@ final class Shards {
     }
 
     /** A link that records failures, and admits merges as a test says. */
-    static final class Link extends IndexWarmUp.Unreplicated {
+    static final class Link implements PrimaryLink {
         final List<Throwable> failures = new CopyOnWriteArrayList<>();
         volatile Function<List<IndexFile>, CompletableFuture<Void>> onMerge = _ -> CompletableFuture.allOf();
+
+        @Override
+        public void admit() {}
+
+        @Override
+        public CompletableFuture<Void> append(byte[] record) {
+            return confirm();
+        }
+
+        @Override
+        public CompletableFuture<Void> confirm() {
+            return CompletableFuture.allOf();
+        }
+
+        @Override
+        public CompletableFuture<Void> awaitVisible(long seqNo, boolean publishNow) {
+            return confirm();
+        }
 
         @Override
         public CompletableFuture<Void> admitMerge(List<IndexFile> segment) {

@@ -41,6 +41,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
             "--heap=512m",
             "--processors=2",
             "--store-latency=none",
+            "--node-arg=--warm-up-rounds=2",
             "--java-opts=-XX:TieredStopAtLevel=1");
 
     private static final Duration PATIENCE = Duration.ofSeconds(90);

@@ -68,4 +68,9 @@ public record S3Settings(
     public S3Settings withMaxConnections(int connections) {
         return new S3Settings(endpoints, region, bucket, credentials, clientName, trustedCa, connections, stallTimeout);
     }
+
+    /** With no endpoint it is AWS, which is always reached by TLS. */
+    public boolean usesTls() {
+        return endpoints.isEmpty() || endpoints.stream().anyMatch(url -> "https".equals(url.getScheme()));
+    }
 }

@@ -1,0 +1,95 @@
+package io.sluice.warmup;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.common.Json;
+import io.sluice.index.IndexResources;
+import io.sluice.mapping.Schemas;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.document.DocumentEndpoints;
+import io.sluice.rest.search.SearchEndpoints;
+import io.sluice.search.SearchService;
+import io.sluice.write.Primaries;
+import io.sluice.write.WriteRouter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.util.IOUtils;
+
+/** A node's document and search endpoints over one scratch shard, with threads and caches of their own. */
+final class Stage implements Closeable {
+    private static final String INDEX = "rehearsal";
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private final Deque<Closeable> parts = new ArrayDeque<>();
+    private final Map<String, Route.Handler> handlers = new HashMap<>();
+    private final ScratchShard shard;
+
+    Stage(Path folder) throws IOException {
+        IndexMetadata index =
+                new IndexMetadata(INDEX, INDEX, 0, 1, 0, 1_000, Json.object(), Script.mappings(), 1, Json.object());
+        CatalogService catalog = new FixedCatalog(new Catalog(INDEX, 1, new TreeMap<>(Map.of(INDEX, index)), List.of()));
+        Alone alone = new Alone(index.shard(0));
+        Schemas schemas = new Schemas(catalog);
+        try {
+            IndexResources resources = new IndexResources();
+            parts.push(resources::close);
+            Primaries primaries = new Primaries(catalog, schemas, alone, alone);
+            parts.push(primaries::close);
+            shard = new ScratchShard(index.shard(0), folder, resources, primaries);
+            parts.push(shard);
+            shard.start();
+            WriteRouter writes = new WriteRouter(catalog, alone, alone);
+            parts.push(writes::close);
+            SearchService searches = new SearchService(shard, alone, alone, catalog, schemas, new SimpleMeterRegistry());
+            parts.push(searches::close);
+            IndexResolver resolver = new IndexResolver(catalog);
+            DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, resolver::forWrite, schemas);
+            offer(documents.routes());
+            offer(new SearchEndpoints(searches, resolver, documents::source).routes());
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(parts);
+            throw e;
+        }
+    }
+
+    private void offer(List<Route> routes) {
+        for (Route route : routes) handlers.put(route.name(), route.handler());
+    }
+
+    ScratchShard shard() {
+        return shard;
+    }
+
+    /** Waits for the answer's body. */
+    byte[] send(Script.Request request) {
+        Map<String, String> params = new HashMap<>(request.params());
+        params.put("index", INDEX);
+        RestResponse response = Objects.requireNonNull(handlers.get(request.route()))
+                .handle(new RestRequest("POST", params, request.body().getBytes(StandardCharsets.UTF_8)))
+                .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        response.lastCheck().run();
+        return response.body();
+    }
+
+    @Override
+    public void close() throws IOException {
+        IOUtils.close(parts);
+    }
+}

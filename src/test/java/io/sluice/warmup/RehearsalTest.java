@@ -1,0 +1,63 @@
+package io.sluice.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RehearsalTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void playsEveryRoundAndLeavesNothingBehind() throws Exception {
+        Path folder = Files.createDirectories(root.resolve("scratch"));
+        Files.writeString(folder.resolve("_0.si"), "left by a process that was killed");
+        Ciphers.exercise();
+        try (Rehearsal rehearsal = new Rehearsal(folder)) {
+            for (int round = 0; round < 12; round++) {
+                rehearsal.write();
+                rehearsal.search();
+            }
+        }
+        assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
+    void aTakeoverReplaysWritesThatSearchesThenFind() throws IOException {
+        Script script = new Script();
+        try (Stage stage = new Stage(root.resolve("scratch"))) {
+            stage.send(script.bulk(300));
+            assertThat(count(stage)).isZero();
+            stage.shard().failOver();
+            assertThat(count(stage)).isGreaterThan(100);
+            int withHits = 0;
+            for (int i = 0; i < 100; i++) {
+                JsonNode answer = Json.parse(stage.send(script.search()));
+                if (!answer.at("/hits/hits").isEmpty()) withHits++;
+            }
+            assertThat(withHits).isGreaterThan(25);
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void aFolderThatCannotBeMadeHoldsNoNodeUp() throws IOException {
+        Path file = Files.writeString(root.resolve("file"), "not a folder");
+        new WarmUp(file.resolve("scratch"), WarmUp.OPENING_ROUNDS, false).awaitOpeningRounds();
+        assertThat(file).hasContent("not a folder");
+    }
+
+    private static int count(Stage stage) {
+        return Json.parse(stage.send(new Script.Request("count", Map.of(), "")))
+                .path("count")
+                .asInt();
+    }
+}
