@@ -65,7 +65,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--warm-up-rounds",
-            description = "How often to rehearse writes on a scratch shard after starting, so that a failover is quick.")
+            description =
+                    "How often to rehearse writes on a scratch shard after starting, so that a failover is quick.")
     int warmUpRounds = 64;
 
     @Mixin

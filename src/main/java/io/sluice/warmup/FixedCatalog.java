@@ -2,8 +2,8 @@ package io.sluice.warmup;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
-import io.sluice.shard.Freshness;
 import io.sluice.common.ShardId;
+import io.sluice.shard.Freshness;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

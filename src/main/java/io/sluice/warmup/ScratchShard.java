@@ -1,15 +1,15 @@
 package io.sluice.warmup;
 
+import io.sluice.common.CheckpointId;
+import io.sluice.common.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
-import io.sluice.common.CheckpointId;
 import io.sluice.shard.Freshness;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
-import io.sluice.common.ShardId;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.Primaries;
 import java.io.Closeable;

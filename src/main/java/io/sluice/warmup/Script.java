@@ -37,7 +37,8 @@ final class Script {
         ObjectNode fields = mappings.putObject("properties");
         TYPES.forEach(type -> fields.putObject(type).put("type", type));
         fields.putObject("title").put("type", "text");
-        Stream.of("owner", "tags", "code").forEach(name -> fields.putObject(name).put("type", "keyword"));
+        Stream.of("owner", "tags", "code")
+                .forEach(name -> fields.putObject(name).put("type", "keyword"));
         return mappings;
     }
 
@@ -101,8 +102,10 @@ final class Script {
     }
 
     private String document(int id) {
-        return "{\"owner\":\"" + owner(id) + "\",\"code\":\"code-" + id + "\",\"title\":\"" + words(random.nextInt(3, 12))
-                + "\",\"keyword\":\"" + word(20) + "\",\"tags\":[\"" + words(random.nextInt(1, 5)).replace(" ", "\",\"")
+        return "{\"owner\":\"" + owner(id) + "\",\"code\":\"code-" + id + "\",\"title\":\""
+                + words(random.nextInt(3, 12))
+                + "\",\"keyword\":\"" + word(20) + "\",\"tags\":[\""
+                + words(random.nextInt(1, 5)).replace(" ", "\",\"")
                 + "\"],\"float\":" + random.nextInt(50) / 10.0 + ",\"boolean\":" + random.nextBoolean()
                 + ",\"date\":\"" + date() + "\"," + numbers() + ",\"text\":\"" + words(10 + skewed(500)) + "\"}";
     }

@@ -43,7 +43,8 @@ final class Stage implements Closeable {
     Stage(Path folder) throws IOException {
         IndexMetadata index =
                 new IndexMetadata(INDEX, INDEX, 0, 1, 0, 1_000, Json.object(), Script.mappings(), 1, Json.object());
-        CatalogService catalog = new FixedCatalog(new Catalog(INDEX, 1, new TreeMap<>(Map.of(INDEX, index)), List.of()));
+        CatalogService catalog =
+                new FixedCatalog(new Catalog(INDEX, 1, new TreeMap<>(Map.of(INDEX, index)), List.of()));
         Alone alone = new Alone(index.shard(0));
         Schemas schemas = new Schemas(catalog);
         try {
@@ -56,7 +57,8 @@ final class Stage implements Closeable {
             shard.start();
             WriteRouter writes = new WriteRouter(catalog, alone, alone);
             parts.push(writes::close);
-            SearchService searches = new SearchService(shard, alone, alone, catalog, schemas, new SimpleMeterRegistry());
+            SearchService searches =
+                    new SearchService(shard, alone, alone, catalog, schemas, new SimpleMeterRegistry());
             parts.push(searches::close);
             IndexResolver resolver = new IndexResolver(catalog);
             DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, resolver::forWrite, schemas);
