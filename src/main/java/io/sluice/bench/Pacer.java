@@ -12,8 +12,10 @@ import java.util.random.RandomGenerator;
 /**
  * Calls a lane at random instants, a Poisson process, whatever became of the earlier calls. It has a thread of its own
  * because an event loop's timers round to milliseconds, which would be counted as latency.
+ *
+ * @param rampNanos for how long the rate rises, evenly from nothing
  */
-record Pacer(Context lane, double perSecond, long fromNanos, long untilNanos, LongConsumer action) {
+record Pacer(Context lane, double perSecond, long fromNanos, long rampNanos, long untilNanos, LongConsumer action) {
 
     /** Returns after the last call has run. */
     void run(RandomGenerator random, Meter meter) throws InterruptedException {
@@ -23,6 +25,7 @@ record Pacer(Context lane, double perSecond, long fromNanos, long untilNanos, Lo
         Semaphore queued = new Semaphore(limit);
         for (long next = fromNanos + gap(random); next - untilNanos < 0; next += gap(random)) {
             long due = next;
+            if (due - fromNanos < rampNanos && random.nextLong(rampNanos) > due - fromNanos) continue;
             sleepUntil(due);
             queued.acquire();
             lane.runOnContext(_ -> {
@@ -41,7 +44,7 @@ record Pacer(Context lane, double perSecond, long fromNanos, long untilNanos, Lo
     Pacer extra(Burst burst, double share, long windowStartNanos, LongConsumer extraAction) {
         long from = windowStartNanos + TimeUnit.SECONDS.toNanos(burst.startSecond());
         long length = Math.min(TimeUnit.SECONDS.toNanos(burst.seconds()), untilNanos - from);
-        return new Pacer(lane, perSecond * share * (burst.factor() - 1), from, from + length, extraAction);
+        return new Pacer(lane, perSecond * share * (burst.factor() - 1), from, 0, from + length, extraAction);
     }
 
     static void sleepUntil(long nanos) throws InterruptedException {

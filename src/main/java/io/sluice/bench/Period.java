@@ -156,7 +156,8 @@ final class Period {
     }
 
     private Pacer pacer(Loop loop, double perSecond, LongConsumer action) {
-        return new Pacer(loop.context(), perSecond, startNanos, endNanos, action);
+        long rampNanos = Math.min(options.ramp.toNanos(), warmUp.toNanos());
+        return new Pacer(loop.context(), perSecond, startNanos, rampNanos, endNanos, action);
     }
 
     private List<Pacer> withBursts(Pacer steady, LongConsumer onHotShard) {

@@ -72,6 +72,12 @@ final class TrafficOptions {
     @Option(names = "--warm-up", defaultValue = "30s", description = "Traffic before the measured window.")
     Duration warmUp = Duration.ofSeconds(30);
 
+    @Option(
+            names = "--ramp",
+            defaultValue = "0s",
+            description = "The start of the warm-up, in which traffic rises from nothing.")
+    Duration ramp = Duration.ZERO;
+
     @Option(names = "--duration", defaultValue = "60s", description = "The measured window.")
     Duration duration = Duration.ofSeconds(60);
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Where an index's started copies are, as {@code _cat/shards} last said. Any thread may read it. */
 public final class Topology {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    /** The answer waits for every node, and a silent one is given some seconds. */
+    private static final Duration LIST_TIMEOUT = Duration.ofSeconds(10);
 
     /** One shard's copies, by node name. */
     public record Copies(List<String> primaries, List<String> replicas) {
@@ -36,6 +38,7 @@ public final class Topology {
     private final int shardCount;
     private final ConcurrentMap<String, Endpoint> byName = new ConcurrentHashMap<>();
     private volatile List<Copies> shards;
+    private long listAskedAt = System.nanoTime();
 
     public Topology(Client client, String index, int shardCount) {
         this.client = client;
@@ -77,8 +80,9 @@ public final class Topology {
                     .onSuccess(reply -> identify(endpoint, reply)));
         }
         Request list = Request.get("/_cat/shards/" + index + "?format=json&h=shard,prirep,state,node")
-                .within(PROBE_TIMEOUT);
-        calls.add(client.sendToUsual(list).onSuccess(this::readCopies));
+                .within(LIST_TIMEOUT);
+        long askedAt = System.nanoTime();
+        calls.add(client.sendToUsual(list).onSuccess(reply -> readCopies(reply, askedAt)));
         return Future.join(calls);
     }
 
@@ -91,7 +95,9 @@ public final class Topology {
         }
     }
 
-    private void readCopies(Reply reply) {
+    /** A slow answer must not replace that to a later question. */
+    private synchronized void readCopies(Reply reply, long askedAt) {
+        if (askedAt - listAskedAt < 0) return;
         JsonNode rows;
         try {
             rows = reply.json();
@@ -109,6 +115,7 @@ public final class Topology {
             (row.path("prirep").asText().equals("p") ? copies.primaries() : copies.replicas()).add(node);
         }
         shards = read;
+        listAskedAt = askedAt;
     }
 
     /** OpenSearch calls the source of a move relocating, and Sluice the target, which serves nothing until it has loaded. */
