@@ -16,6 +16,7 @@ import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.control.ClusterNode;
 import io.sluice.cluster.control.ClusterSettings;
+import io.sluice.common.EventLoops;
 import io.sluice.common.ShardId;
 import io.sluice.format.Keys;
 import io.sluice.index.IndexResources;
@@ -59,7 +60,7 @@ final class Node {
     private static final long HAND_OVER_SECONDS = 30;
 
     private final Fibers fibers = new ThreadFibers();
-    private final Vertx vertx = Vertx.vertx();
+    private final Vertx vertx = EventLoops.start();
     private final PrometheusMeterRegistry meters = Metrics.newRegistry();
     private final TcpTransport transport;
     private final CatalogService catalog;

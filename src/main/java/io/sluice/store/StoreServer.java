@@ -1,6 +1,7 @@
 package io.sluice.store;
 
 import io.sluice.blob.s3.StoreCredentials;
+import io.sluice.common.EventLoops;
 import io.sluice.common.Failures;
 import io.sluice.store.disk.ObjectStore;
 import io.sluice.store.fault.FaultInjector;
@@ -10,7 +11,6 @@ import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.PemKeyCertOptions;
@@ -60,9 +60,7 @@ public final class StoreServer implements Closeable {
         CapShare share = new CapShare(peers, statistics::requests, faults);
         s3 = new S3Handler(new Operations(objects), faults, statistics, authenticator, partition);
         admin = new AdminHandler(faults, statistics, share, peers, authenticator);
-        vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(EVENT_LOOPS)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        vertx = EventLoops.start(new VertxOptions().setEventLoopPoolSize(EVENT_LOOPS));
         if (peers.count() > 0) requestThreads.execute(share::rebalanceUntilInterrupted);
     }
 
