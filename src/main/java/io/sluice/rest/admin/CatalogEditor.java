@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
@@ -26,6 +27,8 @@ final class CatalogEditor {
     static final List<String> READ_PARAMS = List.of("local", "cluster_manager_timeout", "master_timeout");
 
     static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Executor BEFORE_TELLING_AGAIN = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
 
     private final CatalogService catalogs;
 
@@ -65,7 +68,8 @@ final class CatalogEditor {
             return after;
         };
         return store(notingRemovals, storeTimeout(request))
-                .thenCompose(stored -> retire(removed, timeout).thenApply(retired -> retired && stored.acknowledged()))
+                .thenCompose(stored ->
+                        retire(removed, timeout).thenCombine(acknowledgment(stored, timeout), Boolean::logicalAnd))
                 .thenApply(acknowledged -> RestResponse.ok(Json.object().put("acknowledged", acknowledged)));
     }
 
@@ -81,6 +85,20 @@ final class CatalogEditor {
                             "process_cluster_event_timeout_exception",
                             "the change was not confirmed by the blob store, and may or may not take effect: " + cause);
                 });
+    }
+
+    /** Whether every live node has the change in time. One that was slow is told again, until it answers or is no longer live. */
+    CompletableFuture<Boolean> acknowledgment(CatalogService.Change stored, Duration timeout) {
+        CompletableFuture<Boolean> acknowledged = new CompletableFuture<>();
+        tellUntil(acknowledged, stored);
+        return acknowledged.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private void tellUntil(CompletableFuture<Boolean> acknowledged, CatalogService.Change last) {
+        if (last.acknowledged()) acknowledged.complete(true);
+        if (acknowledged.isDone()) return;
+        BEFORE_TELLING_AGAIN.execute(() -> catalogs.update(UnaryOperator.identity())
+                .whenComplete((next, failure) -> tellUntil(acknowledged, failure == null ? next : last)));
     }
 
     private CompletableFuture<Boolean> retire(List<ShardId> shards, Duration timeout) {

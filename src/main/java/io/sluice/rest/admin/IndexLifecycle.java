@@ -67,14 +67,15 @@ final class IndexLifecycle implements IndexCreator {
             return aliases.apply(catalog.with(index));
         };
         return editor.store(add, storeTimeout).thenCompose(stored -> {
-            if (needed == 0) return CompletableFuture.completedFuture(new Outcome(stored.acknowledged(), true));
+            CompletableFuture<Boolean> acknowledged = editor.acknowledgment(stored, timeout);
+            if (needed == 0) return acknowledged.thenApply(known -> new Outcome(known, true));
             // An index that is deleted meanwhile has nothing left to wait for.
             return health.await(
                             IndexExpression.lenient(List.of(name)),
                             now -> now.indices().isEmpty()
                                     || (enough.test(now) && now.count(Copy.State.INITIALIZING) == 0),
                             timeout)
-                    .thenApply(last -> new Outcome(stored.acknowledged(), enough.test(last)));
+                    .thenCombine(acknowledged, (last, known) -> new Outcome(known, enough.test(last)));
         });
     }
 

@@ -58,9 +58,9 @@ final class OpenCloseEndpoints {
                         >= needed.getOrDefault(shard.primary().index().name(), 0));
         return editor.store(change, CatalogEditor.storeTimeout(request))
                 .thenCompose(stored -> health.await(IndexExpression.EVERYTHING, enough, timeout)
-                        .thenApply(last -> {
+                        .thenCombine(editor.acknowledgment(stored, timeout), (last, acknowledged) -> {
                             ObjectNode answer = Json.object()
-                                    .put("acknowledged", stored.acknowledged())
+                                    .put("acknowledged", acknowledged)
                                     .put("shards_acknowledged", enough.test(last));
                             if (close) {
                                 ObjectNode indices = answer.putObject("indices");
