@@ -26,9 +26,11 @@ public final class PortBlock implements Closeable {
         IOException refusal = null;
         for (int i = 0; i < COUNT; i++) {
             int base = LOWEST + (offset + i) % COUNT * SIZE;
-            if (!Ports.isFree(base + 1)) continue;
             try {
-                return new PortBlock(Ports.listen(base));
+                // The marker comes first: a probe of another user's port could take it just as its process binds it.
+                ServerSocket marker = Ports.listen(base);
+                if (Ports.isFree(base + 1)) return new PortBlock(marker);
+                marker.close();
             } catch (IOException taken) {
                 refusal = taken;
             }

@@ -60,7 +60,7 @@ class BenchIT {
                         "{\"update\":{\"_id\":\"%d\",\"routing\":\"seller-0\"}}\n{\"doc\":{\"price\":0.01}}\n"
                                 ::formatted)
                 .collect(Collectors.joining());
-        CLUSTER.call("POST", "/spoiled/_bulk", spoil).ok();
+        CLUSTER.call("POST", "/spoiled/_bulk?refresh=true", spoil).ok();
 
         Script run = bench("--index=spoiled --reuse --updates=0 --searches=100 --warm-up=0 --duration=2");
 

@@ -7,10 +7,7 @@ import io.sluice.check.judge.Judge;
 import io.sluice.check.judge.Limits;
 import io.sluice.check.judge.Verdict;
 import io.sluice.launch.TestCluster;
-import io.sluice.security.SecurityFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,10 +18,9 @@ import picocli.CommandLine;
 
 /** Recording from a cluster that is secured as one on several machines must be. */
 final class RecordIT {
-    private static final String SECURITY = "--security=" + generateSecurity();
 
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("--nodes=3", SECURITY);
+    static final TestCluster CLUSTER = TestCluster.secured("--nodes=3");
 
     @Test
     void recordsWritesAndSearches(@TempDir Path directory) throws IOException {
@@ -32,7 +28,12 @@ final class RecordIT {
 
         int exitCode = new CommandLine(new RecordCommand())
                 .registerConverter(Duration.class, text -> Duration.parse("PT" + text))
-                .execute(SECURITY, "--url=" + CLUSTER.url(), "--duration=5s", "--rate=40", "--out=" + record);
+                .execute(
+                        "--security=" + CLUSTER.security().directory(),
+                        "--url=" + CLUSTER.url(),
+                        "--duration=5s",
+                        "--rate=40",
+                        "--out=" + record);
 
         assertThat(exitCode).isZero();
         Verdict verdict =
@@ -41,14 +42,5 @@ final class RecordIT {
         assertThat(verdict.toJson().findPath("writes_acknowledged").asInt()).isPositive();
         assertThat(verdict.toJson().findPath("searches_answered").asInt()).isPositive();
         assertThat(verdict.result()).as("without the store's record").isEqualTo(Verdict.Result.INCOMPLETE);
-    }
-
-    private static Path generateSecurity() {
-        try {
-            return SecurityFiles.generate(Files.createTempDirectory("sluice-security-"), List.of())
-                    .directory();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
+import io.sluice.security.Security;
+import io.sluice.security.SecurityFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -70,10 +72,18 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     private Path directory;
     private PortBlock ports;
     private boolean sharedByClass;
+    private boolean secured;
 
     /** @param options of {@code sluice up}, which replace the defaults above */
     public TestCluster(String... options) {
         this.options.addAll(List.of(options));
+    }
+
+    /** One with TLS and passwords everywhere. Its own calls do not log in, so tests bring a client that does. */
+    public static TestCluster secured(String... options) {
+        TestCluster cluster = new TestCluster(options);
+        cluster.secured = true;
+        return cluster;
     }
 
     @Override
@@ -103,6 +113,9 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         directory = Files.createTempDirectory("sluice-test-");
         ports = PortBlock.reserve();
         options.add("--port=" + ports.first());
+        if (secured)
+            options.add("--security="
+                    + SecurityFiles.generate(security().directory(), List.of()).directory());
         Runtime.getRuntime().addShutdownHook(killOnExit);
         launcher().up(ClusterOptions.parse(options));
     }
@@ -123,6 +136,10 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     /** Holds cluster.json, for commands that take {@code --dir} or {@code --cluster}. */
     public Path directory() {
         return directory;
+    }
+
+    public Security security() {
+        return new Security(directory.resolve("security"));
     }
 
     public LocalCluster launcher() {

@@ -85,6 +85,8 @@ final class PausedPrimaryIT {
         eventually(() -> assertThat(shop.keys(Keys.writer(oldWriter)))
                 .as("only a head and a seal")
                 .hasSize(2));
+        // If the writer had cleaned up after itself, the janitor may have yet to note the log's end.
+        eventually(() -> assertThat(shop.head(oldWriter).logEnd()).isNotEqualTo(Head.LOG_OPEN));
         Head sealed = shop.head(oldWriter);
 
         cluster.storeFaults("{}");

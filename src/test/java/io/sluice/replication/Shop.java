@@ -46,6 +46,8 @@ final class Shop {
                         .path("acknowledged")
                         .asBoolean())
                 .isTrue();
+        // The primary is already waiting for a refresh that it timed by the old interval. This one takes its place.
+        cluster.call("POST", "/shop/_refresh", "").ok();
     }
 
     String primary() {

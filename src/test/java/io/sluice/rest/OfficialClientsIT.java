@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sluice.launch.TestCluster;
 import io.sluice.security.Role;
 import io.sluice.security.Security;
-import io.sluice.security.SecurityFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,7 +23,6 @@ import org.apache.hc.client5.http.ssl.ClientTlsStrategyBuilder;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.message.BasicHeader;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -49,43 +46,36 @@ import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBui
 
 /** OpenSearch's own clients, and users with each role, against a cluster with TLS and passwords everywhere. */
 class OfficialClientsIT {
-    private static final Security SECURITY = generateSecurity();
 
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("--nodes=2", "--security=" + SECURITY.directory());
+    static final TestCluster CLUSTER = TestCluster.secured("--nodes=2");
 
-    private static final HttpClient HTTPS =
-            HttpClient.newBuilder().sslContext(SECURITY.clientContext()).build();
     private static final String INDEX = "java-items";
     private static final List<Item> ITEMS = IntStream.range(0, 250)
             .mapToObj(n -> new Item(
                     "sku/" + n + " é", n % 2 == 1 ? "red wool scarf" : "blue cotton shirt", "brand-" + n % 5, n))
             .toList();
 
+    private static Security security;
+    private static HttpClient https;
     private static OpenSearchClient client;
 
     public record Item(String sku, String title, String brand, int price) {}
 
-    private static Security generateSecurity() {
-        try {
-            return SecurityFiles.generate(Files.createTempDirectory("sluice-security-"), List.of());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     @BeforeAll
     static void connectAndLoad() throws IOException {
+        security = CLUSTER.security();
+        https = HttpClient.newBuilder().sslContext(security.clientContext()).build();
         HttpHost[] hosts =
                 urls().stream().map(url -> HttpHost.create(URI.create(url))).toArray(HttpHost[]::new);
         var connections = PoolingAsyncClientConnectionManagerBuilder.create()
                 .setTlsStrategy(ClientTlsStrategyBuilder.create()
-                        .setSslContext(SECURITY.clientContext())
+                        .setSslContext(security.clientContext())
                         .buildAsync())
                 .build();
         client = new OpenSearchClient(ApacheHttpClient5TransportBuilder.builder(hosts)
                 .setMapper(new JacksonJsonpMapper())
-                .setDefaultHeaders(new Header[] {new BasicHeader("Authorization", SECURITY.authorization("admin"))})
+                .setDefaultHeaders(new Header[] {new BasicHeader("Authorization", security.authorization("admin"))})
                 .setHttpClientConfigCallback(http -> http.setConnectionManager(connections))
                 .setCompressionEnabled(true)
                 .setChunkedEnabled(true)
@@ -107,7 +97,6 @@ class OfficialClientsIT {
     @AfterAll
     static void disconnect() throws IOException {
         if (client != null) client._transport().close();
-        IOUtils.rm(SECURITY.directory());
     }
 
     @Test
@@ -231,9 +220,9 @@ class OfficialClientsIT {
                         "SLUICE_URLS",
                         String.join(",", urls()),
                         "SLUICE_CA",
-                        SECURITY.authorityFile().toString(),
+                        security.authorityFile().toString(),
                         "SLUICE_PASSWORD",
-                        SECURITY.password("admin")));
+                        security.password("admin")));
         Process process = npm.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isZero();
@@ -276,12 +265,12 @@ class OfficialClientsIT {
         for (String url : List.of(CLUSTER.url(), CLUSTER.url("store"))) {
             HttpRequest plain = HttpRequest.newBuilder(URI.create(url.replace("https", "http")))
                     .build();
-            assertThatThrownBy(() -> HTTPS.send(plain, HttpResponse.BodyHandlers.discarding()))
+            assertThatThrownBy(() -> https.send(plain, HttpResponse.BodyHandlers.discarding()))
                     .isInstanceOf(IOException.class);
         }
         HttpRequest storeAdmin = HttpRequest.newBuilder(URI.create(CLUSTER.url("store") + "/_admin/stats"))
                 .build();
-        assertThat(HTTPS.send(storeAdmin, HttpResponse.BodyHandlers.discarding())
+        assertThat(https.send(storeAdmin, HttpResponse.BodyHandlers.discarding())
                         .statusCode())
                 .isIn(401, 403);
     }
@@ -293,9 +282,9 @@ class OfficialClientsIT {
                     + member.process().orElseThrow().info().commandLine().orElseThrow();
             assertThat(exposed)
                     .doesNotContain(
-                            SECURITY.password("admin"),
-                            SECURITY.authorization("admin"),
-                            SECURITY.storeSecretKey(),
+                            security.password("admin"),
+                            security.authorization("admin"),
+                            security.storeSecretKey(),
                             "PRIVATE KEY");
         }
     }
@@ -307,7 +296,7 @@ class OfficialClientsIT {
     private static HttpResponse<String> call(String method, String path, @Nullable Role user) throws Exception {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(CLUSTER.url() + path))
                 .method(method, HttpRequest.BodyPublishers.noBody());
-        if (user != null) request.header("Authorization", SECURITY.authorization(user.toString()));
-        return HTTPS.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        if (user != null) request.header("Authorization", security.authorization(user.toString()));
+        return https.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
 }

@@ -6,6 +6,7 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.BlobStoreContract;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
+import io.sluice.launch.PortBlock;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -21,6 +23,10 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 /** The client against a store that we did not write. */
 class MinioContractIT extends BlobStoreContract {
     private static final Path MINIO = Path.of(".tools/minio/bin/minio");
+
+    @AutoClose
+    private static PortBlock ports;
+
     private static Process minio;
     private static S3BlobStore client;
 
@@ -29,8 +35,8 @@ class MinioContractIT extends BlobStoreContract {
         assumeTrue(
                 Files.isExecutable(MINIO) || System.getenv("CI") != null,
                 "MinIO is not installed; .ci/run installs it");
-        List<Integer> ports = TestStore.freePorts(2);
-        URI url = URI.create("http://127.0.0.1:" + ports.getFirst());
+        ports = PortBlock.reserve();
+        URI url = URI.create("http://127.0.0.1:" + ports.first());
         S3Settings settings = S3Settings.unsecured(List.of(url), "test");
         // MinIO takes each directory for a bucket.
         Files.createDirectories(directory.resolve("data").resolve(settings.bucket()));
@@ -40,7 +46,7 @@ class MinioContractIT extends BlobStoreContract {
                 "--address",
                 url.getAuthority(),
                 "--console-address",
-                "127.0.0.1:" + ports.getLast(),
+                "127.0.0.1:" + (ports.first() + 1),
                 "--certs-dir",
                 directory.resolve("certs").toString(),
                 directory.resolve("data").toString());

@@ -11,6 +11,7 @@ import io.sluice.blob.BlobStoreContract;
 import io.sluice.blob.s3.S3Options;
 import io.sluice.blob.s3.S3Settings;
 import io.sluice.blob.s3.StoreCredentials;
+import io.sluice.launch.PortBlock;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
 import io.sluice.store.fault.Latency;
@@ -59,7 +60,8 @@ class SecuredStoreTest extends BlobStoreContract {
 
     @Test
     void theSecurityFolderAloneSecuresAGroupAndItsClients(@TempDir Path directory) throws IOException {
-        List<Integer> ports = TestStore.freePorts(2);
+        PortBlock block = PortBlock.reserve();
+        List<Integer> ports = List.of(block.first(), block.first() + 1);
         String urls = "https://127.0.0.1:" + ports.getFirst() + ",https://127.0.0.1:" + ports.getLast();
         StoreSettings[] members = IntStream.range(0, 2)
                 .mapToObj(i -> CommandLine.populateCommand(
@@ -72,7 +74,8 @@ class SecuredStoreTest extends BlobStoreContract {
                                 "--security=" + security.directory())
                         .settings())
                 .toArray(StoreSettings[]::new);
-        try (TestStore group = new TestStore(members)) {
+        try (block;
+                TestStore group = new TestStore(members)) {
             BlobStore member = group.client(CommandLine.populateCommand(new S3Options(), "--store-url=" + urls)
                     .toSettings("node", security));
             member.put("a", body("x"), Condition.NONE).join();

@@ -12,6 +12,7 @@ import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStoreContract;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
+import io.sluice.launch.PortBlock;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,9 +47,13 @@ class StoreKillIT {
     @TempDir
     Path directory;
 
+    @AutoClose
+    private PortBlock ports;
+
     @Test
     void noAcknowledgedWriteIsLostOrTornAndTheJournalAgrees() throws Exception {
-        int port = TestStore.freePorts(1).getFirst();
+        ports = PortBlock.reserve();
+        int port = ports.first();
         Process process = start(port);
         try (S3BlobStore client =
                         new S3BlobStore(S3Settings.unsecured(List.of(URI.create("http://127.0.0.1:" + port)), "test"));

@@ -9,12 +9,12 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
 import io.sluice.common.Json;
+import io.sluice.launch.PortBlock;
 import io.sluice.store.fault.Latency;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -43,8 +43,15 @@ final class TestStore implements Closeable {
     }
 
     static TestStore group(Path directory, int size) throws IOException {
-        List<URI> urls = freePorts(size).stream()
-                .map(port -> URI.create("http://127.0.0.1:" + port))
+        try (PortBlock ports = PortBlock.reserve()) {
+            return group(directory, size, ports.first());
+        }
+    }
+
+    /** Once its first port is bound, nobody else takes that block. */
+    private static TestStore group(Path directory, int size, int firstPort) throws IOException {
+        List<URI> urls = IntStream.range(firstPort, firstPort + size)
+                .mapToObj(port -> URI.create("http://127.0.0.1:" + port))
                 .toList();
         return new TestStore(IntStream.range(0, size)
                 .mapToObj(i -> new StoreSettings(
@@ -72,13 +79,6 @@ final class TestStore implements Closeable {
                 null,
                 null,
                 StoreSettings.Group.ALONE);
-    }
-
-    static List<Integer> freePorts(int count) throws IOException {
-        List<ServerSocket> sockets = new ArrayList<>();
-        for (int i = 0; i < count; i++) sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-        for (ServerSocket socket : sockets) socket.close();
-        return sockets.stream().map(ServerSocket::getLocalPort).toList();
     }
 
     static Kind failureOf(CompletableFuture<?> request) {

@@ -62,20 +62,26 @@ final class CutOffReplicaIT {
         ports.close();
     }
 
-    /** The replica is not the controller, which would move the primary on losing sight of it. */
+    /**
+     * The replica is not the controller, which would move the primary on losing sight of it. Nor is the primary, or it would soon give
+     * that office to another node.
+     */
     @BeforeEach
     void chooseNodes() {
         Http any = rig.nodes().getFirst();
-        eventually(() -> assertThat(health(any)).isEqualTo("green"));
-        List<JsonNode> nodes = any.get("/_cat/nodes?format=json&h=name,primaries,cluster_manager")
-                .body()
-                .valueStream()
-                .toList();
-        primary = first(nodes, node -> node.path("primaries").asInt() > 0);
-        replica = first(
-                nodes,
-                node -> node.path("primaries").asInt() == 0
-                        && !node.path("cluster_manager").asText().equals("*"));
+        Predicate<JsonNode> controls =
+                node -> node.path("cluster_manager").asText().equals("*");
+        Predicate<JsonNode> writes = node -> node.path("primaries").asInt() > 0;
+        eventually(() -> {
+            assertThat(health(any)).isEqualTo("green");
+            List<JsonNode> nodes = any.get("/_cat/nodes?format=json&h=name,primaries,cluster_manager")
+                    .body()
+                    .valueStream()
+                    .toList();
+            assertThat(nodes).anyMatch(controls);
+            primary = first(nodes, writes.and(controls.negate()));
+            replica = first(nodes, writes.or(controls).negate());
+        });
     }
 
     @AfterEach

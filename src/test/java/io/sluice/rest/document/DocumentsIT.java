@@ -14,10 +14,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The document endpoints of a real cluster. Single quotes stand for double ones. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DocumentsIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster();
@@ -217,8 +221,12 @@ class DocumentsIT {
         CLUSTER.get("/frozen/_doc/1").ok();
     }
 
-    /** Each writer owns a document, so a lost or repeated write shows as a gap in its versions. */
+    /**
+     * Each writer owns a document, so a lost or repeated write shows as a gap in its versions. It is last, since primaries
+     * go on moving after a failover, and a move raises the term and publishes.
+     */
     @Test
+    @Order(Integer.MAX_VALUE)
     void writesAreAppliedExactlyOnceThroughAKill() throws Exception {
         create("once", "{'settings':{'number_of_shards':1,'number_of_replicas':2}}");
         String primary = CLUSTER.primaryOf("once", 0);

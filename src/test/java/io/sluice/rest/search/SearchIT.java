@@ -10,12 +10,16 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The search endpoints on real processes. */
+/** The search endpoints on real processes. The faults come last, since copies go on moving after one. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SearchIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--nodes=4");
@@ -242,6 +246,7 @@ class SearchIT {
     }
 
     @Test
+    @Order(Order.DEFAULT + 1)
     void aPausedReplicaFailsNoSearch() {
         load("pause");
         String paused = CLUSTER.nodesHolding("pause", 0, false).getFirst();
@@ -261,6 +266,7 @@ class SearchIT {
     }
 
     @Test
+    @Order(Order.DEFAULT + 2)
     void aStoreOutageStopsSearchesUnlessTheyAskForAnOlderView() {
         load("outage");
         CLUSTER.pause("store");
