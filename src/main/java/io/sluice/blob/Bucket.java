@@ -1,6 +1,7 @@
 package io.sluice.blob;
 
 import io.sluice.runtime.Fibers;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -14,6 +15,7 @@ public final class Bucket {
     private final Function<Priority, BlobStore> clients;
     private final RequestBudget budget;
     private final StoreHealth health;
+    private final AtomicLong jobs = new AtomicLong();
 
     public Bucket(Fibers fibers, BlobStore urgent, BlobStore bulk, long partBytes) {
         this(fibers, priority -> priority == Priority.URGENT ? urgent : bulk, partBytes);
@@ -30,7 +32,11 @@ public final class Bucket {
     /** Requests that are retried for as long as {@code wanted} holds, and then throw {@link CancellationException}. */
     public Requests requests(Priority priority, BooleanSupplier wanted) {
         BlobStore store = clients.apply(priority);
-        return new Requests(fibers, new Sender(fibers, store, budget, health, priority, wanted), partBytes, null);
+        return new Requests(
+                fibers,
+                new Sender(fibers, store, budget, health, priority, jobs.incrementAndGet(), wanted),
+                partBytes,
+                null);
     }
 
     /** Into how many ranges to divide a download, since the store limits the speed of each request. */

@@ -10,12 +10,18 @@ final class Pressure {
     private static final int LEVELS_BEFORE_LOG = 3;
     private static final int MAX_LEVEL = 15;
 
+    private static final double FIRST_GAP_MILLIS = 250;
+    private static final double MAX_GAP_MILLIS = 4_000;
+    private static final double GAP_HALF_LIFE_MILLIS = 30_000;
+
+    private double gapMillis;
     private int level;
     private long changedAt = -RAISE_EVERY_MILLIS;
 
     void onThrottled(long now) {
         // One burst refuses many requests at once, and counts once.
         if (level(now) > 0 && now - changedAt < RAISE_EVERY_MILLIS) return;
+        gapMillis = Math.clamp(2.0 * largeMergeGapMillis(now), FIRST_GAP_MILLIS, MAX_GAP_MILLIS);
         level = Math.min(MAX_LEVEL, level(now) + 1);
         changedAt = now;
     }
@@ -27,6 +33,14 @@ final class Pressure {
     /** The part of its share that the node may fill up with background work. */
     double shareFactor(long now) {
         return Math.pow(0.5, level(now));
+    }
+
+    /**
+     * The least time between two requests of large merges. It recovers far more slowly than the rest: a wave lasts minutes and
+     * always wants more, and each time that it finds the cap again, urgent requests are refused with it.
+     */
+    long largeMergeGapMillis(long now) {
+        return (long) (gapMillis * Math.pow(0.5, (double) (now - changedAt) / GAP_HALF_LIFE_MILLIS));
     }
 
     double logStretch(long now) {

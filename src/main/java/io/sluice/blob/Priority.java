@@ -12,8 +12,8 @@ public enum Priority {
     /** A copy that is not serving yet. */
     RECOVERY(16),
     MERGE(8),
-    /** A merged segment of more than one part. */
-    LARGE_MERGE(8),
+    /** A merged segment of more than one part. It is in no hurry, and each stream takes its part of the link from packs. */
+    LARGE_MERGE(4),
     CLEANUP(8);
 
     /** How many of its requests may be under way on a node. */

@@ -2,10 +2,11 @@ package io.sluice.blob;
 
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +20,23 @@ public final class RequestBudget {
     /** Background work gets a request this often even with no share left, so that it always ends. */
     private static final long STARVATION_MILLIS = 1_000;
 
+    /** The oldest job goes first, so that several large transfers end one after another and not all at the end. */
+    private record Waiter(long job, long arrival, Signal turn) {
+        static final Comparator<Waiter> ORDER =
+                Comparator.comparingLong(Waiter::job).thenComparingLong(Waiter::arrival);
+    }
+
     private final Fibers fibers;
     private final Pressure pressure = new Pressure();
-    /** Each waiter's signal, oldest first. */
-    private final Map<Priority, Deque<Signal>> queues = new EnumMap<>(Priority.class);
+    private final Map<Priority, NavigableSet<Waiter>> queues = new EnumMap<>(Priority.class);
 
     private final Map<Priority, Integer> streams = new EnumMap<>(Priority.class);
     private double sharePerSecond = 10;
     private double tokens = MIN_BURST;
     private long refilledAt;
     private long grantedAt;
+    private long largeMergeGrantedAt;
+    private long arrivals;
 
     RequestBudget(Fibers fibers) {
         this.fibers = fibers;
@@ -57,9 +65,13 @@ public final class RequestBudget {
         tokens = 0;
     }
 
-    /** Waits for the right to send one request. The caller then calls {@link #release}. */
-    void acquire(Priority priority, Runnable checkWanted) {
-        if (priority != Priority.URGENT) awaitTurn(priority, checkWanted);
+    /**
+     * Waits for the right to send one request. The caller then calls {@link #release}.
+     *
+     * @param job the same for all requests of one transfer, and higher for a later one
+     */
+    void acquire(Priority priority, long job, Runnable checkWanted) {
+        if (priority != Priority.URGENT) awaitTurn(priority, job, checkWanted);
         refill();
         tokens = Math.max(0, tokens - 1);
     }
@@ -70,21 +82,25 @@ public final class RequestBudget {
         wakeFirst();
     }
 
-    private void awaitTurn(Priority priority, Runnable checkWanted) {
+    private void awaitTurn(Priority priority, long job, Runnable checkWanted) {
         Signal turn = new Signal(fibers);
-        Deque<Signal> queue = queues.computeIfAbsent(priority, _ -> new ArrayDeque<>());
-        queue.add(turn);
+        Waiter waiter = new Waiter(job, arrivals++, turn);
+        NavigableSet<Waiter> queue = queues.computeIfAbsent(priority, _ -> new TreeSet<>(Waiter.ORDER));
+        queue.add(waiter);
         try {
             while (true) {
                 checkWanted.run();
-                long wait = turn.equals(first()) ? millisUntilToken() : STARVATION_MILLIS;
+                long wait = turn.equals(first())
+                        ? Math.max(millisUntilToken(), millisHeldBack(priority))
+                        : STARVATION_MILLIS;
                 if (wait <= 0) break;
                 turn.await(wait);
             }
             streams.merge(priority, 1, Integer::sum);
             grantedAt = fibers.millis();
+            if (priority == Priority.LARGE_MERGE) largeMergeGrantedAt = grantedAt;
         } finally {
-            queue.remove(turn);
+            queue.remove(waiter);
             wakeFirst();
         }
     }
@@ -93,6 +109,11 @@ public final class RequestBudget {
         refill();
         long starving = grantedAt + STARVATION_MILLIS - fibers.millis();
         return tokens >= 1 ? 0 : Math.min(starving, (long) Math.ceil((1 - tokens) / tokensPerMilli()));
+    }
+
+    private long millisHeldBack(Priority priority) {
+        long now = fibers.millis();
+        return priority == Priority.LARGE_MERGE ? largeMergeGrantedAt + pressure.largeMergeGapMillis(now) - now : 0;
     }
 
     private void refill() {
@@ -111,12 +132,12 @@ public final class RequestBudget {
         if (first != null) first.raise();
     }
 
-    /** The next to be given a token: the oldest waiter of the highest priority that has a free stream. */
+    /** The next to be given a token: the first waiter of the highest priority that has a free stream. */
     private @Nullable Signal first() {
-        for (Map.Entry<Priority, Deque<Signal>> queue : queues.entrySet()) {
+        for (Map.Entry<Priority, NavigableSet<Waiter>> queue : queues.entrySet()) {
             Priority priority = queue.getKey();
             if (!queue.getValue().isEmpty() && streams.getOrDefault(priority, 0) < priority.streams)
-                return queue.getValue().getFirst();
+                return queue.getValue().getFirst().turn();
         }
         return null;
     }

@@ -20,6 +20,7 @@ record Sender(
         RequestBudget budget,
         StoreHealth health,
         Priority priority,
+        long job,
         BooleanSupplier wanted) {
     private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
     private static final long FIRST_PAUSE_MILLIS = 20;
@@ -55,7 +56,7 @@ record Sender(
     private <T> @Nullable CompletableFuture<T> attempt(
             long bytes, @Nullable Hedging hedging, long patience, Function<BlobStore, CompletableFuture<T>> request) {
         checkWanted();
-        budget.acquire(priority, this::checkWanted);
+        budget.acquire(priority, job, this::checkWanted);
         List<CompletableFuture<T>> out = new ArrayList<>();
         try {
             long start = fibers.millis();
@@ -64,7 +65,7 @@ record Sender(
                 boolean slow = !fibers.waitFor(out.getFirst(), hedging.delayMillis(bytes));
                 hedging.observe(slow);
                 if (slow && !budget.underPressure() && hedging.spendCredit()) {
-                    budget.acquire(priority, this::checkWanted);
+                    budget.acquire(priority, job, this::checkWanted);
                     out.add(issue(request));
                 }
             }

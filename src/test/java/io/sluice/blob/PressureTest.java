@@ -15,6 +15,15 @@ final class PressureTest {
     }
 
     @Test
+    void largeMergesSlowDownWithEachBurstAndRecoverOverMinutes() {
+        assertThat(pressure.largeMergeGapMillis(0)).isZero();
+        for (int now = 0; now <= 10_000; now += 2_000) pressure.onThrottled(now);
+        assertThat(pressure.shareFactor(12_000)).isEqualTo(1);
+        assertThat(pressure.largeMergeGapMillis(12_000)).isBetween(3_000L, 4_000L);
+        assertThat(pressure.largeMergeGapMillis(400_000)).isZero();
+    }
+
+    @Test
     void backgroundWorkGivesWayBeforeTheLogAndBothRecover() {
         for (int now = 0; now <= 500; now += 250) pressure.onThrottled(now);
         assertThat(pressure.shareFactor(500)).isEqualTo(0.125);

@@ -66,10 +66,27 @@ final class RequestBudgetTest {
         assertThat(granted).containsExactlyInAnyOrderElementsOf(others);
     }
 
+    @Test
+    void anOlderJobOvertakesTheRequestsOfALaterOne() {
+        budget.setShare(0);
+        List<Long> jobs = new ArrayList<>();
+        ask(Priority.URGENT, 100, 0);
+        for (long job : new long[] {2, 2, 1}) {
+            world.runFor(10);
+            fibers.start(() -> {
+                budget.acquire(Priority.LARGE_MERGE, job, () -> {});
+                jobs.add(job);
+                budget.release(Priority.LARGE_MERGE);
+            });
+        }
+        world.runFor(5_000);
+        assertThat(jobs).containsExactly(1L, 2L, 2L);
+    }
+
     private void ask(Priority priority, int requests, long millisEach) {
         for (int i = 0; i < requests; i++) {
             fibers.start(() -> {
-                budget.acquire(priority, () -> {});
+                budget.acquire(priority, 0, () -> {});
                 granted.add(priority);
                 fibers.sleep(millisEach);
                 budget.release(priority);

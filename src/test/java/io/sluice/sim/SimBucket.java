@@ -7,6 +7,7 @@ import io.sluice.blob.BlobStore.Blob;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStore.Upload;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects of the simulated store. Each method is one atomic step. */
 public final class SimBucket {
+    private static final int KEYS_PER_PAGE = 1_000;
+
     /** Sees each change as it happens. */
     interface Observer {
         void onPut(String key, byte[] bytes);
@@ -66,11 +69,15 @@ public final class SimBucket {
         }
     }
 
-    List<BlobStore.Entry> list(String prefix) {
-        return objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
-                .map(object ->
-                        new BlobStore.Entry(object.getKey(), object.getValue().bytes().length))
-                .toList();
+    /** One page, from the first key that is not before {@code from}. */
+    BlobStore.Page list(String prefix, String from) {
+        List<BlobStore.Entry> entries = new ArrayList<>();
+        for (Map.Entry<String, Blob> object :
+                objects.subMap(from, prefix + Character.MAX_VALUE).entrySet()) {
+            if (entries.size() == KEYS_PER_PAGE) return new BlobStore.Page(entries, object.getKey());
+            entries.add(new BlobStore.Entry(object.getKey(), object.getValue().bytes().length));
+        }
+        return new BlobStore.Page(entries, null);
     }
 
     String startUpload(String key) {

@@ -74,8 +74,9 @@ final class SimController {
         Layout sent = layout;
         for (SimNode node : nodes) {
             SimNode.Run run = node.run();
-            if (run.layout().version() == sent.version() || world.chance(lossRate)) continue;
-            run.fibers.deliver(world.random().nextLong(world.chance(lossRate) ? 5_000 : 5), () -> run.accept(sent));
+            if (run.view.layout().version() == sent.version() || world.chance(lossRate)) continue;
+            run.fibers.deliver(
+                    world.random().nextLong(world.chance(lossRate) ? 5_000 : 5), () -> run.view.accept(sent));
         }
     }
 

@@ -27,7 +27,7 @@ public final class SimFibers implements Fibers {
     }
 
     /** Runs an event inside the process: not while it is paused, and never once it is dead. */
-    void deliver(long delay, Runnable action) {
+    public void deliver(long delay, Runnable action) {
         world.after(delay, () -> {
             if (paused) heldBack.add(action);
             else if (!dead) action.run();
@@ -45,7 +45,7 @@ public final class SimFibers implements Fibers {
         });
     }
 
-    void kill() {
+    public void kill() {
         dead = true;
     }
 

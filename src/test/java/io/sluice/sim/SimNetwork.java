@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Calls between simulated nodes. They can be lost, held up for long, reordered, or cut one way. */
-final class SimNetwork {
+public final class SimNetwork {
     private record Endpoint(SimFibers process, Map<String, Transport.Handler> handlers) {}
 
     private final World world;
@@ -17,7 +17,7 @@ final class SimNetwork {
     private final Map<List<String>, Long> cutUntil = new HashMap<>();
     private double faultRate;
 
-    SimNetwork(World world) {
+    public SimNetwork(World world) {
         this.world = world;
     }
 
@@ -34,7 +34,7 @@ final class SimNetwork {
         cutUntil.clear();
     }
 
-    Transport connect(String name, SimFibers process) {
+    public Transport connect(String name, SimFibers process) {
         Endpoint self = new Endpoint(process, new HashMap<>());
         endpoints.put(name, self);
         return new Transport() {

@@ -1,8 +1,6 @@
 package io.sluice.sim;
 
 import io.sluice.blob.Bucket;
-import io.sluice.cluster.ClusterView;
-import io.sluice.cluster.Layout;
 import io.sluice.common.ShardId;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
@@ -12,13 +10,11 @@ import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: its disk, and the production replication code of the process that now runs on it. */
@@ -95,48 +91,26 @@ final class SimNode {
     }
 
     /** One process. */
-    final class Run implements ClusterView, ShardHost {
+    final class Run implements ShardHost {
         final SimFibers fibers = new SimFibers(world);
+        final SimView view = new SimView(name);
         final SimStore store = new SimStore(world, bucket, fibers, storeFaults);
         final SortedMap<ShardId, ModelPrimary> primaries = new TreeMap<>();
         final NodeContext context = new NodeContext(
                 fibers,
                 new Bucket(fibers, store, store, settings.partBytes()),
                 network.connect(name, fibers),
-                this,
+                view,
                 this,
                 settings.graceMillis(),
                 settings.packBytes(),
                 () -> {});
         final Replication replication = new Replication(context);
         private final Map<ShardId, ModelStorage> storages = new HashMap<>();
-        private final List<Consumer<Layout>> listeners = new ArrayList<>();
-        private Layout layout = Layout.NONE;
 
         Run() {
             context.bucket().budget().setShare(30);
             fibers.start(replication::start);
-        }
-
-        void accept(Layout next) {
-            if (next.version() <= layout.version()) return;
-            layout = next;
-            listeners.forEach(listener -> listener.accept(next));
-        }
-
-        @Override
-        public String localNode() {
-            return name;
-        }
-
-        @Override
-        public Layout layout() {
-            return layout;
-        }
-
-        @Override
-        public void onChange(Consumer<Layout> listener) {
-            listeners.add(listener);
         }
 
         @Override

@@ -31,7 +31,7 @@ public final class SimStore implements BlobStore {
     private final SimBucket bucket;
     private final SimFibers process;
     private final Faults faults;
-    private final Map<String, List<Entry>> earlierLists = new HashMap<>();
+    private final Map<String, Page> earlierLists = new HashMap<>();
     private long requests;
 
     public SimStore(World world, SimBucket bucket, SimFibers process, Faults faults) {
@@ -77,8 +77,9 @@ public final class SimStore implements BlobStore {
     @Override
     public CompletableFuture<Page> list(String prefix, @Nullable String continuation) {
         return request(20, () -> {
-            if (!world.chance(faults.rate * 5)) earlierLists.put(prefix, bucket.list(prefix));
-            return new Page(earlierLists.getOrDefault(prefix, List.of()), null);
+            if (continuation != null) return bucket.list(prefix, continuation);
+            if (!world.chance(faults.rate * 5)) earlierLists.put(prefix, bucket.list(prefix, prefix));
+            return earlierLists.getOrDefault(prefix, new Page(List.of(), null));
         });
     }
 

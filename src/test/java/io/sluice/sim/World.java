@@ -50,7 +50,7 @@ public final class World {
     }
 
     /** Log-normal. */
-    long latency(double median, double p99) {
+    public long latency(double median, double p99) {
         return Math.round(median * Math.exp(random.nextGaussian() * Math.log(p99 / median) / 2.326));
     }
 
@@ -58,7 +58,7 @@ public final class World {
         events.add(new Event(now + millis, random.nextInt(), scheduled++, action));
     }
 
-    void every(long millis, Runnable action) {
+    public void every(long millis, Runnable action) {
         after(millis, () -> {
             action.run();
             every(millis, action);

@@ -8,9 +8,9 @@ import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,6 +26,9 @@ final class Prober {
     private static final long GAP_MILLIS_PER_NODE = 2;
     /** So many nodes can be probed at no real cost, which covers all of a small cluster. */
     private static final int A_FEW = 16;
+
+    /** A first probe needs a handshake. Starting hundreds at once would get no answer from any for seconds. */
+    private static final int GREETINGS_AT_ONCE = 32;
 
     private static final Duration TIMEOUT = Duration.ofMillis(FailureDetector.SILENCE_MILLIS);
 
@@ -59,7 +62,9 @@ final class Prober {
 
     final FailureDetector detector = new FailureDetector();
 
-    private final Map<String, Peer> peers = new TreeMap<>();
+    /** Not in the order of names, which tends to be that of zones: those that are taken first should not all be down. */
+    private final Map<String, Peer> peers = new HashMap<>();
+
     private final LayoutHistory history = new LayoutHistory();
     private final Transport transport;
     private final AddressBook addresses;
@@ -121,9 +126,13 @@ final class Prober {
 
     void probeThoseDue() {
         long now = clock.nowMillis();
-        peers.values().stream()
-                .filter(peer -> !peer.inFlight && now - peer.sentAtMillis >= gapMillis(peer))
-                .forEach(this::probeNow);
+        long greetings = peers.values().stream()
+                .filter(peer -> !peer.tried && now - peer.sentAtMillis < PROBE_EVERY_MILLIS)
+                .count();
+        for (Peer peer : peers.values()) {
+            if (peer.inFlight || now - peer.sentAtMillis < gapMillis(peer)) continue;
+            if (peer.tried || greetings++ < GREETINGS_AT_ONCE) probeNow(peer);
+        }
     }
 
     private long gapMillis(Peer peer) {

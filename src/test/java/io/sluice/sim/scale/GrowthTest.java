@@ -1,0 +1,64 @@
+package io.sluice.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.sim.scale.Figures.Step;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The targets, at 1/25 scale and on one group. Time is simulated, so each run gives the same figures. */
+final class GrowthTest {
+    private static final Shape SMALL = Shape.standard(12, 16);
+    private static final Shape GROUP = Shape.standard(4, 5);
+
+    @Test
+    void requestsKeepToFiveANodeAndATenthOfThatWhenIdle() {
+        Growth growth = started(SMALL);
+        Step steady = growth.run(90);
+        assertThat(steady.requests()).isBetween(4.0 * SMALL.nodes(), 5.0 * SMALL.nodes());
+        assertThat(steady.freshnessMillis()).isBetween(1_000L, 1_250L);
+        assertThat(growth.idle().requests()).isLessThan(0.5 * SMALL.nodes());
+    }
+
+    @Test
+    void aWaveOfLargeMergesLeavesReplicasFreshOnALinkOfOneGigabit() {
+        assertHeld(started(new Shape(GROUP.nodes(), GROUP.shards(), GROUP.updates(), GROUP.cap(), 1))
+                .mergeWave());
+    }
+
+    @Test
+    void aWaveGivesWayWhenTheStoreThrottles() {
+        Growth growth = started(GROUP);
+        growth.setCap(0.55 * GROUP.cap());
+        Step wave = growth.mergeWave();
+        assertThat(wave.throttled()).isPositive();
+        assertHeld(wave);
+    }
+
+    @Test
+    void aZoneThatReturnsAndAFullRestartMoveNoCopy() {
+        Growth growth = started(SMALL);
+        List<Set<String>> before = growth.placement();
+        Step lost = growth.loseZone(70);
+        assertThat(lost.writeGapMillis()).isBetween(3_000L, 5_000L);
+        assertThat(lost.refusals() + growth.regainZone().refusals()).isZero();
+        assertThat(growth.restart().seconds()).isLessThan(10);
+        assertThat(growth.placement()).isEqualTo(before);
+    }
+
+    private static Growth started(Shape shape) {
+        Growth growth = new Growth(shape, 1);
+        growth.start();
+        growth.run(10);
+        return growth;
+    }
+
+    private static void assertHeld(Step wave) {
+        assertThat(wave.gigabytes()).isGreaterThan(GROUP.shards() * 4 * 6);
+        assertThat(wave.seconds()).isLessThan(15 * 60);
+        assertThat(wave.freshnessMillis()).isBetween(1_000L, 1_500L);
+        assertThat(wave.lagMillis()).isLessThan(3_000);
+        assertThat(wave.refusals() + wave.refusedWrites()).isZero();
+    }
+}

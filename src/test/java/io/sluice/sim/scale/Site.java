@@ -1,0 +1,14 @@
+package io.sluice.sim.scale;
+
+import io.sluice.sim.SimBucket;
+import io.sluice.sim.SimNetwork;
+import io.sluice.sim.World;
+
+/** What all the nodes of a run share. */
+record Site(World world, Shape shape, SimBucket bucket, SimNetwork network, Cap cap, Figures figures) {
+    static Site of(Shape shape, long seed) {
+        World world = new World(seed);
+        return new Site(
+                world, shape, new SimBucket(), new SimNetwork(world), new Cap(world, shape.cap()), new Figures(world));
+    }
+}
