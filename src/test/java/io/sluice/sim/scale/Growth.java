@@ -5,14 +5,13 @@ import io.sluice.sim.World;
 import io.sluice.sim.scale.Figures.Step;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** The steps that a simulated cluster can be taken through. Each returns its figures, and throws if it does not end. */
 final class Growth {
     private static final long SEGMENT_BYTES = 6_000_000_000L;
     private static final long PATIENCE_MILLIS = 3_600_000;
-    private static final IntPredicate LOST_ZONE = zone -> zone == 1;
+    private static final int LOST_ZONE = 1;
 
     private final Site site;
     private final World world;
@@ -72,14 +71,14 @@ final class Growth {
     }
 
     Step loseZone(int seconds) {
-        cluster.cutPower(LOST_ZONE);
+        cluster.cutPower(zone -> zone == LOST_ZONE);
         return run(seconds);
     }
 
     /** It ends when every copy has caught up. */
     Step regainZone() {
         return site.figures().measure(() -> {
-            cluster.start(LOST_ZONE);
+            cluster.start(zone -> zone == LOST_ZONE);
             awaitEveryShard(cluster::isWhole);
         });
     }
