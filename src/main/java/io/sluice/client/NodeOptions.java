@@ -61,7 +61,7 @@ public final class NodeOptions {
         if (user == null) return new Access(security == null ? null : security.authorization("admin"), authority());
         String password = System.getenv(PASSWORD_VARIABLE);
         if (password == null) throw new IllegalArgumentException("--user needs the password in " + PASSWORD_VARIABLE);
-        return new Access(Access.basic(user, password), authority());
+        return new Access(Security.basicAuthorization(user, password), authority());
     }
 
     /** A local cluster's password is not sent to URLs that were named apart from it. */

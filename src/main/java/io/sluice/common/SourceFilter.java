@@ -50,14 +50,6 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
                 true, commaList(includes != null || "true".equals(source) ? includes : source), commaList(excludes));
     }
 
-    public static SourceFilter readFrom(Decoder in) {
-        return new SourceFilter(in.flag(), in.strings(), in.strings());
-    }
-
-    public void writeTo(Encoder out) {
-        out.flag(enabled).strings(includes).strings(excludes);
-    }
-
     /** Filters a stored source. The caller checks {@link #enabled} first. */
     public byte[] apply(byte[] source) {
         if (includes.isEmpty() && excludes.isEmpty()) return source;
@@ -99,7 +91,7 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     private static boolean covers(List<String> patterns, String path) {
         for (String pattern : patterns) {
             for (int end = path.length(); end >= 0; end = path.lastIndexOf('.', end - 1)) {
-                if (matches(pattern, path, end)) return true;
+                if (Wildcards.matches(pattern, path, end)) return true;
             }
         }
         return false;
@@ -111,28 +103,6 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
             if (pattern.startsWith(prefix) || (star >= 0 && prefix.regionMatches(0, pattern, 0, star))) return true;
         }
         return false;
-    }
-
-    private static boolean matches(String pattern, String text, int end) {
-        int p = 0;
-        int star = -1;
-        int resume = 0;
-        for (int t = 0; t < end; ) {
-            if (p < pattern.length() && pattern.charAt(p) == '*') {
-                star = p++;
-                resume = t;
-            } else if (p < pattern.length() && pattern.charAt(p) == text.charAt(t)) {
-                p++;
-                t++;
-            } else if (star >= 0) {
-                p = star + 1;
-                t = ++resume;
-            } else {
-                return false;
-            }
-        }
-        while (p < pattern.length() && pattern.charAt(p) == '*') p++;
-        return p == pattern.length();
     }
 
     private static List<String> patterns(JsonNode value) {

@@ -14,18 +14,30 @@ public final class Wildcards {
         return patterns.stream().anyMatch(pattern -> matches(pattern, text));
     }
 
-    /** Takes each literal part at its first place, so no pattern can make it backtrack. */
     public static boolean matches(String pattern, String text) {
-        if (!isPattern(pattern)) return pattern.equals(text);
-        String[] parts = pattern.split("\\*", -1);
-        if (!text.startsWith(parts[0])) return false;
-        int position = parts[0].length();
-        for (int i = 1; i < parts.length - 1; i++) {
-            position = text.indexOf(parts[i], position);
-            if (position < 0) return false;
-            position += parts[i].length();
+        return matches(pattern, text, text.length());
+    }
+
+    /** Matches the text before {@code end}. It only ever goes back to the latest star, so no pattern can make it slow. */
+    static boolean matches(String pattern, String text, int end) {
+        int inPattern = 0;
+        int star = -1;
+        int starEnd = 0;
+        for (int inText = 0; inText < end; ) {
+            if (inPattern < pattern.length() && pattern.charAt(inPattern) == '*') {
+                star = inPattern++;
+                starEnd = inText;
+            } else if (inPattern < pattern.length() && pattern.charAt(inPattern) == text.charAt(inText)) {
+                inPattern++;
+                inText++;
+            } else if (star >= 0) {
+                inPattern = star + 1;
+                inText = ++starEnd;
+            } else {
+                return false;
+            }
         }
-        String last = parts[parts.length - 1];
-        return text.length() - position >= last.length() && text.endsWith(last);
+        while (inPattern < pattern.length() && pattern.charAt(inPattern) == '*') inPattern++;
+        return inPattern == pattern.length();
     }
 }

@@ -3,23 +3,16 @@ package io.sluice.mapping;
 import com.fasterxml.jackson.core.JsonToken;
 import java.util.Base64;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.search.Query;
 
 /** Base64 text that stays in the source. Only its presence can be searched, and only if it is stored or has doc values. */
-final class MappedBinary extends MappedField {
+final class MappedBinary extends MappedOpaque {
     private final boolean kept;
 
     MappedBinary(FieldSpec spec) {
-        super(spec);
+        super(spec, "does not support searching");
         kept = spec.options().flag("doc_values", false) || stored();
-    }
-
-    @Override
-    public DocValues docValues() {
-        return DocValues.NONE;
     }
 
     @Override
@@ -33,24 +26,5 @@ final class MappedBinary extends MappedField {
         if (token != JsonToken.VALUE_STRING) throw new IllegalArgumentException("the value is not Base64 text");
         int length = Base64.getDecoder().decode(text.replaceAll("\\s", "")).length;
         out.add(new SortedNumericDocValuesField(name(), length));
-    }
-
-    @Override
-    public Query termQuery(String value, LongSupplier nowMillis) {
-        throw unsearchable();
-    }
-
-    @Override
-    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
-        throw unsearchable();
-    }
-
-    @Override
-    public Query rangeQuery(Bounds bounds, LongSupplier nowMillis) {
-        throw unsearchable();
-    }
-
-    private IllegalArgumentException unsearchable() {
-        return new IllegalArgumentException(this + " does not support searching");
     }
 }

@@ -2,7 +2,6 @@ package io.sluice.mapping;
 
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.FloatNode;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.NumericUtils;
@@ -27,16 +26,6 @@ final class MappedDecimal extends MappedQuantity {
     @Override
     public double decode(long docValue) {
         return NumericUtils.sortableLongToDouble(docValue);
-    }
-
-    @Override
-    public Query termQuery(String value, LongSupplier nowMillis) {
-        return between(encode(value), true, encode(value), true);
-    }
-
-    @Override
-    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
-        return anyOf(values.stream().mapToLong(this::encode));
     }
 
     @Override

@@ -5,17 +5,15 @@ import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.search.Query;
 
 /** Places, which only the geo queries can find. */
-public final class MappedGeoPoint extends MappedField {
+public final class MappedGeoPoint extends MappedOpaque {
     private final boolean ignoresMalformed;
 
     MappedGeoPoint(FieldSpec spec) {
-        super(spec);
+        super(spec, "can be searched only with a geo query");
         JsonOptions options = spec.options();
         options.onlyDefault("index", "true");
         options.onlyDefault("store", "false");
@@ -24,11 +22,6 @@ public final class MappedGeoPoint extends MappedField {
         ignoresMalformed = options.flag("ignore_malformed", spec.rules().ignoreMalformed());
         if (!subfields().isEmpty() || !copyTo().isEmpty())
             throw options.error("does not support [fields] or [copy_to]");
-    }
-
-    @Override
-    public DocValues docValues() {
-        return DocValues.NONE;
     }
 
     @Override
@@ -43,24 +36,5 @@ public final class MappedGeoPoint extends MappedField {
                 ? GeoPoint.parse(Json.parse(text.getBytes(StandardCharsets.UTF_8)))
                 : GeoPoint.parse(text);
         out.add(new LatLonPoint(name(), point.latitude(), point.longitude()));
-    }
-
-    @Override
-    public Query termQuery(String value, LongSupplier nowMillis) {
-        throw needsGeoQuery();
-    }
-
-    @Override
-    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
-        throw needsGeoQuery();
-    }
-
-    @Override
-    public Query rangeQuery(Bounds bounds, LongSupplier nowMillis) {
-        throw needsGeoQuery();
-    }
-
-    private IllegalArgumentException needsGeoQuery() {
-        return new IllegalArgumentException(this + " can be searched only with a geo query");
     }
 }

@@ -2,7 +2,6 @@ package io.sluice.mapping;
 
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import java.math.BigDecimal;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +25,6 @@ final class MappedScaledFloat extends MappedQuantity {
     @Override
     public double decode(long docValue) {
         return docValue / factor;
-    }
-
-    @Override
-    public Query termQuery(String value, LongSupplier nowMillis) {
-        return between(encode(value), true, encode(value), true);
-    }
-
-    @Override
-    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
-        return anyOf(values.stream().mapToLong(this::encode));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.sluice.node;
 import io.sluice.blob.s3.S3Options;
 import io.sluice.security.SecurityOption;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -79,7 +80,7 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (cleanupGrace.toMillis() < 1_000) throw new IllegalArgumentException("--cleanup-grace must be at least 1s");
         if (warmUpRounds < 0) throw new IllegalArgumentException("--warm-up-rounds cannot be negative");
-        if (advertise == null && java.net.InetAddress.getByName(bind).isAnyLocalAddress()) {
+        if (advertise == null && InetAddress.getByName(bind).isAnyLocalAddress()) {
             throw new IllegalArgumentException(
                     "with --bind " + bind + ", give --advertise so that other nodes can find this one");
         }

@@ -42,9 +42,13 @@ public record RestRequest(String method, Map<String, String> params, byte[] body
     /** A parameter with no value is true. */
     public boolean flag(String name, boolean fallback) {
         String value = params.get(name);
-        if (value == null) return fallback;
+        return value == null ? fallback : parseFlag(name, value.isEmpty() ? "true" : value);
+    }
+
+    /** Also for a flag in a body. The name is for the error. */
+    public static boolean parseFlag(String name, String value) {
         return switch (value) {
-            case "", "true" -> true;
+            case "true" -> true;
             case "false" -> false;
             default ->
                 throw SluiceException.illegalArgument("Failed to parse value [" + value + "] of [" + name
@@ -62,16 +66,21 @@ public record RestRequest(String method, Map<String, String> params, byte[] body
 
     public int integer(String name, int fallback) {
         long value = number(name, fallback);
-        if (value != (int) value) throw notA("int", name);
+        if (value != (int) value) throw notA("int", name, required(name));
         return (int) value;
     }
 
     public long number(String name, long fallback) {
         String value = params.get(name);
+        return value == null ? fallback : parseNumber(name, value);
+    }
+
+    /** Also for a number in a body. The name is for the error. */
+    public static long parseNumber(String name, String value) {
         try {
-            return value == null ? fallback : Long.parseLong(value);
+            return Long.parseLong(value);
         } catch (NumberFormatException e) {
-            throw notA("long", name);
+            throw notA("long", name, value);
         }
     }
 
@@ -120,8 +129,8 @@ public record RestRequest(String method, Map<String, String> params, byte[] body
         return body;
     }
 
-    private SluiceException notA(String type, String name) {
+    private static SluiceException notA(String type, String name, String value) {
         return SluiceException.illegalArgument(
-                "Failed to parse " + type + " parameter [" + name + "] with value [" + params.get(name) + "]");
+                "Failed to parse " + type + " parameter [" + name + "] with value [" + value + "]");
     }
 }

@@ -72,8 +72,11 @@ public record Security(Path directory) {
 
     /** The value of an {@code Authorization} header for that user. */
     public String authorization(String user) {
-        return "Basic "
-                + Base64.getEncoder().encodeToString((user + ":" + password(user)).getBytes(StandardCharsets.UTF_8));
+        return basicAuthorization(user, password(user));
+    }
+
+    public static String basicAuthorization(String user, String password) {
+        return "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(StandardCharsets.UTF_8));
     }
 
     public String storeAccessKey() {

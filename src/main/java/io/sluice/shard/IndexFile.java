@@ -4,10 +4,11 @@ import io.sluice.common.CorruptDataException;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** An immutable file of one shard. Its name is never used for other bytes, in any term. The checksum is CRC-32C. */
 public record IndexFile(String name, long length, int checksum) {
-    private static final java.util.regex.Pattern NAME = java.util.regex.Pattern.compile("\\w[\\w.-]{0,199}");
+    private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,199}");
 
     public IndexFile {
         if (!NAME.matcher(name).matches()) throw new CorruptDataException("not an index file name: " + name);

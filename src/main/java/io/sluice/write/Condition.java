@@ -26,7 +26,6 @@ public record Condition(Kind kind, long value, long term) {
         return new Condition(in.choice(Kind.values()), in.number(), in.number());
     }
 
-    @SuppressWarnings("EnumOrdinal")
     void writeTo(Encoder out) {
         out.number(kind.ordinal()).number(value).number(term);
     }

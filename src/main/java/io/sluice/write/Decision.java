@@ -12,7 +12,6 @@ import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
 /** What one write does to the document that it finds. Deciding reads nothing else and changes nothing. */
-@SuppressWarnings("ArrayRecordComponent")
 sealed interface Decision {
     /** Nothing is written. */
     record Answer(Outcome outcome) implements Decision {}

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source null if the write deleted the document
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record Document(
         String id, Revision revision, @Nullable String routing, byte @Nullable [] source) {
     static Document readFrom(Decoder in) {

@@ -10,7 +10,6 @@ import java.util.List;
  * @param number counts the shard's records from 1, without gaps and across terms. A batch that wrote nothing has one too
  *     if its receipt must last, so sequence numbers cannot tell which records a checkpoint holds.
  */
-@SuppressWarnings("ArrayRecordComponent")
 record LogRecord(long number, long mappingVersion, Stamp stamp, byte[] receipt, List<Document> written) {
     private static final int FORMAT = 1;
 

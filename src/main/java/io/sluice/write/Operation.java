@@ -8,7 +8,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request about one document. */
-@SuppressWarnings("ArrayRecordComponent")
 public record Operation(String id, @Nullable String routing, Condition condition, Action action) {
     public static final int MAX_SOURCE_BYTES = 16 << 20;
 

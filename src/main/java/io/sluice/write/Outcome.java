@@ -7,7 +7,6 @@ import io.sluice.common.SluiceException;
 import org.jspecify.annotations.Nullable;
 
 /** What came of one {@link Operation}. */
-@SuppressWarnings("ArrayRecordComponent")
 public sealed interface Outcome {
     enum Result {
         CREATED,
@@ -47,7 +46,6 @@ public sealed interface Outcome {
         };
     }
 
-    @SuppressWarnings("EnumOrdinal")
     default void writeTo(Encoder out) {
         switch (this) {
             case Written written -> {

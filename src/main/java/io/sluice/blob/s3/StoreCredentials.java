@@ -2,10 +2,8 @@ package io.sluice.blob.s3;
 
 import io.sluice.security.Security;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -45,8 +43,7 @@ public record StoreCredentials(String accessKey, String secretKey) {
 
     /** The Authorization header of the store's admin calls. */
     public String basicAuthorization() {
-        return "Basic "
-                + Base64.getEncoder().encodeToString((accessKey + ":" + secretKey).getBytes(StandardCharsets.UTF_8));
+        return Security.basicAuthorization(accessKey, secretKey);
     }
 
     @Override

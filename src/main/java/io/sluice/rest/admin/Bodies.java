@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
+import io.sluice.rest.RestRequest;
 import java.util.List;
 import java.util.Map;
 
@@ -41,9 +42,6 @@ final class Bodies {
     }
 
     static boolean flag(JsonNode value, String what) {
-        String text = scalar(value, what);
-        if (text.equals("true") || text.equals("false")) return Boolean.parseBoolean(text);
-        throw SluiceException.illegalArgument(
-                "Failed to parse value [" + text + "] of [" + what + "] as only [true] or [false] are allowed.");
+        return RestRequest.parseFlag(what, scalar(value, what));
     }
 }

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,7 @@ record StatusEndpoints(ClusterView cluster, HealthWatch watch) {
 
     private ObjectNode describe(ClusterHealth health) {
         ObjectNode answer = Json.object()
-                .put("status", word(health.status()))
+                .put("status", health.status().toString())
                 .put("node", cluster.localNode())
                 .put("controller", health.layout().controller());
         ArrayNode nodes = answer.putArray("nodes");
@@ -56,8 +55,9 @@ record StatusEndpoints(ClusterView cluster, HealthWatch watch) {
                 .forEach(member -> describe(member, health.nodes().get(member.name()), nodes.addObject()));
         ArrayNode indices = answer.putArray("indices");
         for (ClusterHealth index : health.byIndex()) {
-            ObjectNode out =
-                    indices.addObject().put("name", index.index().name()).put("status", word(index.status()));
+            ObjectNode out = indices.addObject()
+                    .put("name", index.index().name())
+                    .put("status", index.status().toString());
             ArrayNode aliases = out.putArray("aliases");
             index.index().aliases().fieldNames().forEachRemaining(aliases::add);
             ArrayNode shards = out.putArray("shards");
@@ -114,9 +114,5 @@ record StatusEndpoints(ClusterView cluster, HealthWatch watch) {
         return status != null && !status.serving() && status.proofAgeMillis() != NodeStatus.CopyStatus.NO_PROOF
                 ? "refusing"
                 : "loading";
-    }
-
-    private static String word(Status status) {
-        return status.name().toLowerCase(Locale.ROOT);
     }
 }

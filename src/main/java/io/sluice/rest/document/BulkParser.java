@@ -2,6 +2,7 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import io.sluice.common.RawJson;
@@ -110,7 +111,7 @@ final class BulkParser {
         if (name.equals("_source")) {
             JsonNode filter = Json.MAPPER
                     .reader()
-                    .without(com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                     .readTree(in);
             write.sourceFilter = SourceFilter.fromJson(filter);
         } else if (!in.currentToken().isScalarValue()) {

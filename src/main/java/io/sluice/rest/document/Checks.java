@@ -1,9 +1,7 @@
 package io.sluice.rest.document;
 
 import io.sluice.common.SluiceException;
-import io.sluice.rest.RestRequest;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that several document endpoints share, with OpenSearch's wording. */
@@ -37,19 +35,6 @@ final class Checks {
             }
             i += Character.charCount(c);
         }
-    }
-
-    static long number(String name, String text) {
-        try {
-            return Long.parseLong(text);
-        } catch (NumberFormatException e) {
-            throw SluiceException.illegalArgument(
-                    "Failed to parse long parameter [" + name + "] with value [" + text + "]");
-        }
-    }
-
-    static boolean flag(String name, String text) {
-        return new RestRequest("", Map.of(name, text), new byte[0]).flag(name, false);
     }
 
     static String versionType(String text) {

@@ -76,7 +76,8 @@ final class DeleteByQuery {
         this.maxDocs = request.number(
                 "max_docs",
                 body.has("max_docs")
-                        ? Checks.number("max_docs", body.get("max_docs").asText())
+                        ? RestRequest.parseNumber(
+                                "max_docs", body.get("max_docs").asText())
                         : Long.MAX_VALUE);
         this.proceed = onConflict.equals("proceed");
         this.refresh = request.flag("refresh", false);

@@ -3,6 +3,7 @@ package io.sluice.rest.document;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.SluiceException;
 import io.sluice.common.SourceFilter;
+import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import io.sluice.rest.IndexTarget;
 import io.sluice.write.Operation;
@@ -26,6 +27,9 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
     @Nullable
     SourceFilter sourceFilter;
 
+    @Nullable
+    Schema schema;
+
     WriteRouter.@Nullable Item item;
 
     @Nullable
@@ -43,10 +47,11 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
 
     WriteRouter.Item resolve(IndexTarget target, Schemas schemas) {
         index = target.index().name();
+        schema = schemas.of(target.index());
         String key = target.documentRouting(routing == null || routing.isEmpty() ? null : routing);
         if (key != null) {
             Checks.wellFormed("routing", key);
-        } else if (schemas.of(target.index()).routingRequired()) {
+        } else if (schema.routingRequired()) {
             throw new SluiceException(
                     400, "routing_missing_exception", "routing is required for [" + index + "]/[" + id + "]");
         }

@@ -3,8 +3,12 @@ package io.sluice.rest.document;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
 import io.sluice.common.SourceFilter;
+import io.sluice.mapping.MappedField;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.ShownField;
 import io.sluice.rest.RestRequest;
 import io.sluice.write.Condition;
 import io.sluice.write.Document;
@@ -41,7 +45,7 @@ final class GetRequest extends DocumentRequest {
             case "_index" -> index = text(name, value);
             case "_id" -> id = text(name, value);
             case "routing" -> routing = text(name, value);
-            case "version" -> version = Checks.number(name, text(name, value));
+            case "version" -> version = RestRequest.parseNumber(name, text(name, value));
             case "version_type" -> Checks.versionType(text(name, value));
             case "_source" -> sourceFilter = SourceFilter.fromJson(value);
             case "stored_fields" ->
@@ -105,10 +109,22 @@ final class GetRequest extends DocumentRequest {
         if (effectiveFilter().enabled())
             Answers.writeSource(out, effectiveFilter().apply(source));
         if (storedFields != null) {
-            ObjectNode fields =
-                    StoredFields.read(Objects.requireNonNull(item).index().mappings(), source, storedFields);
+            ObjectNode fields = stored(storedFields, Objects.requireNonNull(schema), Json.parse(source));
             if (!fields.isEmpty()) out.writePOJOField("fields", fields);
         }
         return 200;
+    }
+
+    /** No field is stored apart from the source, so this reads those that are mapped with {@code store} from there. */
+    private static ObjectNode stored(List<String> patterns, Schema schema, JsonNode source) {
+        ObjectNode fields = Json.object();
+        patterns.stream()
+                .flatMap(pattern -> schema.fieldsMatching(pattern).stream())
+                .filter(MappedField::stored)
+                .forEach(field -> {
+                    List<JsonNode> values = ShownField.of(field, null).inSource(schema, source);
+                    if (!values.isEmpty()) fields.putArray(field.name()).addAll(values);
+                });
+        return fields;
     }
 }

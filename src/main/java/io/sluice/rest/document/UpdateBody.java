@@ -3,6 +3,7 @@ package io.sluice.rest.document;
 import io.sluice.common.RawJson;
 import io.sluice.common.SluiceException;
 import io.sluice.common.SourceFilter;
+import io.sluice.rest.RestRequest;
 import io.sluice.write.Operation;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ final class UpdateBody {
     private static boolean flag(String key, RawJson value) {
         String text = value.tree().asText();
         if (text.isEmpty()) throw malformed("[" + key + "] must be true or false");
-        return Checks.flag(key, text);
+        return RestRequest.parseFlag(key, text);
     }
 
     private static String suggestion(String key) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.common.RawJson;
 import io.sluice.common.SluiceException;
 import io.sluice.rest.IndexTarget;
+import io.sluice.rest.RestRequest;
 import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -55,14 +56,14 @@ final class WriteRequest extends DocumentRequest {
                 case "_index" -> index = value;
                 case "_id" -> id = value;
                 case "routing" -> routing = value;
-                case "version" -> version = Checks.number(name, value);
+                case "version" -> version = RestRequest.parseNumber(name, value);
                 case "version_type" -> versionType = Checks.versionType(value);
-                case "if_seq_no" -> ifSeqNo = Checks.number(name, value);
-                case "if_primary_term" -> ifPrimaryTerm = Checks.number(name, value);
-                case "require_alias" -> requireAlias = Checks.flag(name, value);
+                case "if_seq_no" -> ifSeqNo = RestRequest.parseNumber(name, value);
+                case "if_primary_term" -> ifPrimaryTerm = RestRequest.parseNumber(name, value);
+                case "require_alias" -> requireAlias = value.isEmpty() || RestRequest.parseFlag(name, value);
                 case "op_type" -> setOpType(value);
                 // An update reads and writes in one step, so it never has a conflict to retry.
-                case "retry_on_conflict" -> Checks.number(name, value);
+                case "retry_on_conflict" -> RestRequest.parseNumber(name, value);
                 case "pipeline" -> {
                     if (!value.equals("_none"))
                         throw SluiceException.illegalArgument("pipeline with id [" + value + "] does not exist");

@@ -19,7 +19,6 @@ final class Lines {
     private long number;
 
     /** @param bytes null if the line is over {@link #MAX_LINE_BYTES} */
-    @SuppressWarnings("ArrayRecordComponent")
     record Line(long number, byte @Nullable [] bytes) {}
 
     Lines(InputStream source) throws IOException {

@@ -1,0 +1,63 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.common.SluiceException;
+import io.sluice.common.SourcePaths;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field as the {@code fields} of a hit or a get show it.
+ *
+ * @param format null for a field that is not a number
+ */
+public record ShownField(MappedField field, @Nullable ValueFormat format) {
+    /** A null pattern means the field's own. */
+    public static ShownField of(MappedField field, @Nullable String pattern) {
+        boolean number =
+                field.docValues() != MappedField.DocValues.NONE && field.docValues() != MappedField.DocValues.KEYWORD;
+        return new ShownField(field, number || pattern != null ? field.format(pattern, null) : null);
+    }
+
+    public JsonNode ofDocValue(long docValue) {
+        if (field.type().equals("boolean")) return BooleanNode.valueOf(docValue != 0);
+        ValueFormat numbers = Objects.requireNonNull(format);
+        String text = numbers.text(field.decode(docValue));
+        return text != null ? TextNode.valueOf(text) : numbers.sortValue(docValue);
+    }
+
+    /** The values that a source has for it, as they were indexed. */
+    public List<JsonNode> inSource(Schema schema, JsonNode source) {
+        String path = schema.sourcePath(field);
+        if (field instanceof MappedGeoPoint) return places(SourcePaths.follow(source, path));
+        List<JsonNode> values = new ArrayList<>();
+        for (JsonNode value : SourcePaths.values(source, path)) {
+            try {
+                values.add(
+                        format == null
+                                ? TextNode.valueOf(value.asText())
+                                : ofDocValue(field.format(null, null).docValue(value, System::currentTimeMillis)));
+            } catch (SluiceException malformed) {
+                // The mapping ignores such values, or it came after the document. Either way the field lacks this one.
+            }
+        }
+        return values;
+    }
+
+    private static List<JsonNode> places(Stream<JsonNode> found) {
+        List<JsonNode> places = new ArrayList<>();
+        for (JsonNode value : found.flatMap(GeoPoint::values).toList()) {
+            try {
+                places.add(GeoPoint.parse(value).toGeoJson());
+            } catch (IllegalArgumentException malformed) {
+                // It was not indexed either.
+            }
+        }
+        return places;
+    }
+}
