@@ -69,11 +69,17 @@ final class ArchitectureTest {
 
     @Test
     void packagesHaveNoCycles() {
-        slices().matching("io.sluice.(*)..").should().beFreeOfCycles().check(CLASSES);
-        slices().matching("io.sluice.cluster.(*)..").should().beFreeOfCycles().check(CLASSES);
-        slices().matching("io.sluice.replication.(*)..")
+        for (String parent : List.of("", "cluster.", "replication.", "rest.admin."))
+            slices().matching("io.sluice." + parent + "(*)..")
+                    .should()
+                    .beFreeOfCycles()
+                    .check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAPackage("io.sluice.mapping.*")
                 .should()
-                .beFreeOfCycles()
+                .dependOnClassesThat()
+                .resideInAPackage("io.sluice.mapping")
                 .check(CLASSES);
     }
 

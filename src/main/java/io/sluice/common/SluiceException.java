@@ -25,6 +25,11 @@ public class SluiceException extends RuntimeException {
         return new SluiceException(400, "parsing_exception", reason);
     }
 
+    /** A mapping, or a document that does not fit one. */
+    public static SluiceException mapping(String reason) {
+        return new SluiceException(400, "mapper_parsing_exception", reason);
+    }
+
     public static SluiceException indexNotFound(String index) {
         return new SluiceException(404, "index_not_found_exception", "no such index [" + index + "]");
     }

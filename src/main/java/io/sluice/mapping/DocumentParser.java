@@ -10,7 +10,12 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
-import io.sluice.mapping.MappedObject.Dynamic;
+import io.sluice.mapping.field.GeoPoint;
+import io.sluice.mapping.field.Mapped;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.mapping.field.MappedObject;
+import io.sluice.mapping.field.MappedObject.Dynamic;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -54,7 +59,7 @@ public final class DocumentParser {
         // lead to more fields.
         for (int round = 0; !pass.additions.isEmpty(); round++) {
             if (round > schema.rules().maxDepth())
-                throw MappingCompiler.invalid("the dynamic templates keep adding fields to this document");
+                throw SluiceException.mapping("the dynamic templates keep adding fields to this document");
             addition.withObjectProperty("properties").setAll(pass.additions);
             pass = read(schema.mergeDynamic(addition), id, source, false);
         }
@@ -69,16 +74,16 @@ public final class DocumentParser {
     private static DocumentParser read(Schema schema, String id, byte[] source, boolean lenient) {
         try (JsonParser json = Json.MAPPER.getFactory().createParser(source)) {
             if (!(json instanceof UTF8StreamJsonParser) || json.nextToken() != JsonToken.START_OBJECT) {
-                throw MappingCompiler.invalid("failed to parse: a document must be a JSON object in UTF-8");
+                throw SluiceException.mapping("failed to parse: a document must be a JSON object in UTF-8");
             }
             var pass = new DocumentParser(schema, id, json, lenient);
             pass.object(schema.root());
             if (json.nextToken() != null)
-                throw MappingCompiler.invalid("failed to parse: there is text after the document");
+                throw SluiceException.mapping("failed to parse: there is text after the document");
             return pass;
         } catch (IOException e) {
             String cause = e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
-            throw MappingCompiler.invalid("failed to parse: " + cause);
+            throw SluiceException.mapping("failed to parse: " + cause);
         }
     }
 
@@ -105,7 +110,7 @@ public final class DocumentParser {
             return;
         }
         if (name.isBlank() || name.startsWith(".") || name.endsWith(".") || name.contains("..")) {
-            throw MappingCompiler.invalid("field name [" + parent.prefix() + name + "] is empty or has an empty part");
+            throw SluiceException.mapping("field name [" + parent.prefix() + name + "] is empty or has an empty part");
         }
         int dot = name.indexOf('.');
         if (dot < 0) {
@@ -117,7 +122,7 @@ public final class DocumentParser {
             case null -> acceptsNew(parent, head) ? newObject(parent, head) : null;
             case MappedObject known -> known;
             case MappedField field ->
-                throw MappingCompiler.invalid(
+                throw SluiceException.mapping(
                         "Could not add [" + parent.prefix() + name + "]: " + field + " is not an object");
         };
         if (object != null && object.enabled()) property(object, name.substring(dot + 1));
@@ -151,7 +156,7 @@ public final class DocumentParser {
         } else if (mapped == null) {
             addNew(parent, name, DynamicFields.definition(token, json.getText(), schema.mappings()));
         } else if (mapped instanceof MappedObject object && object.enabled()) {
-            throw MappingCompiler.invalid("object mapping for [" + parent.prefix() + name + "] tried to parse field ["
+            throw SluiceException.mapping("object mapping for [" + parent.prefix() + name + "] tried to parse field ["
                     + name + "] as object, but found a concrete value");
         }
     }
@@ -180,7 +185,7 @@ public final class DocumentParser {
     private void index(MappedField field, JsonToken token, String text) throws IOException {
         try {
             if (fields.size() >= MAX_VALUES)
-                throw MappingCompiler.invalid("a document may index at most " + MAX_VALUES + " values");
+                throw SluiceException.mapping("a document may index at most " + MAX_VALUES + " values");
             field.index(token, text, fields);
         } catch (IllegalArgumentException e) {
             if (!field.ignoresMalformed()) refuse(malformed(field, text, String.valueOf(e.getMessage())));
@@ -199,7 +204,7 @@ public final class DocumentParser {
     private boolean acceptsNew(MappedObject parent, String name) throws IOException {
         String prefix = parent.prefix();
         if (prefix.isEmpty() && Schema.isReserved(name)) {
-            throw MappingCompiler.invalid(
+            throw SluiceException.mapping(
                     "Field [" + name + "] is a metadata field and cannot be added inside a document."
                             + " Use the index API request parameters.");
         }
@@ -254,7 +259,7 @@ public final class DocumentParser {
     }
 
     private SluiceException malformed(MappedField field, String value, String cause) {
-        return MappingCompiler.invalid("failed to parse " + field + " in document with id '" + id
+        return SluiceException.mapping("failed to parse " + field + " in document with id '" + id
                 + "'. Preview of field's value: '" + preview(value) + "': " + preview(cause));
     }
 

@@ -3,6 +3,7 @@ package io.sluice.mapping;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
+import io.sluice.mapping.date.DateFormat;
 import java.time.ZoneOffset;
 import java.util.regex.Pattern;
 

@@ -6,6 +6,7 @@ import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Wildcards;
+import io.sluice.mapping.field.IndexRules;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,9 @@ record DynamicTemplate(
     /** From an entry of {@code dynamic_templates}. */
     static DynamicTemplate parse(JsonNode entry, IndexRules rules) {
         if (!entry.isObject() || entry.size() != 1)
-            throw MappingCompiler.invalid("A dynamic template must be defined with a name");
+            throw SluiceException.mapping("A dynamic template must be defined with a name");
         String name = entry.fieldNames().next();
-        var options = new JsonOptions(entry.get(name), "dynamic template [" + name + "]", MappingCompiler::invalid);
+        var options = new JsonOptions(entry.get(name), "dynamic template [" + name + "]", SluiceException::mapping);
         if (!(options.require("mapping") instanceof ObjectNode mapping))
             throw options.invalid("mapping", "must be an object");
         options.onlyDefault("match_pattern", "simple");

@@ -6,7 +6,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
-import io.sluice.mapping.MappedObject.Dynamic;
+import io.sluice.mapping.field.FieldSpec;
+import io.sluice.mapping.field.IndexRules;
+import io.sluice.mapping.field.Mapped;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedObject;
+import io.sluice.mapping.field.MappedObject.Dynamic;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,10 +53,6 @@ final class MappingCompiler {
         this.rules = rules;
     }
 
-    static SluiceException invalid(String reason) {
-        return new SluiceException(400, "mapper_parsing_exception", reason);
-    }
-
     static SluiceException tooManyFields(int limit) {
         return SluiceException.illegalArgument("Limit of total fields [" + limit + "] has been exceeded");
     }
@@ -66,7 +67,7 @@ final class MappingCompiler {
     }
 
     MappedObject root(ObjectNode mapping) {
-        var options = new JsonOptions(mapping, "the root of the mapping", MappingCompiler::invalid);
+        var options = new JsonOptions(mapping, "the root of the mapping", SluiceException::mapping);
         JsonNode meta = options.get("_meta");
         if (meta != null && !meta.isObject()) throw options.invalid("_meta", "must be an object");
         if (meta != null && depth(meta) > Json.MAX_NESTING / 2)
@@ -91,7 +92,8 @@ final class MappingCompiler {
         }
         MappedObject root = object("", options, Dynamic.TRUE);
         for (String name : root.children().keySet()) {
-            if (RESERVED.contains(name)) throw invalid("Field [" + name + "] is a metadata field and cannot be mapped");
+            if (RESERVED.contains(name))
+                throw SluiceException.mapping("Field [" + name + "] is a metadata field and cannot be mapped");
         }
         return root;
     }
@@ -116,7 +118,7 @@ final class MappingCompiler {
 
     private MappedObject childObject(String name, JsonNode definition, Dynamic inherited) {
         count();
-        var options = new JsonOptions(definition, "object [" + name + "]", MappingCompiler::invalid);
+        var options = new JsonOptions(definition, "object [" + name + "]", SluiceException::mapping);
         options.get("type");
         if (!definition.has("properties")) options.changed().put("type", "object");
         return object(name + ".", options, inherited);
@@ -124,7 +126,7 @@ final class MappingCompiler {
 
     private MappedField field(String name, JsonNode definition, boolean isSubfield) {
         count();
-        var options = new JsonOptions(definition, "field [" + name + "]", MappingCompiler::invalid);
+        var options = new JsonOptions(definition, "field [" + name + "]", SluiceException::mapping);
         String type = options.requireText("type");
         List<MappedField> subfields = new ArrayList<>();
         JsonNode subfieldDefinitions = isSubfield ? null : options.get("fields");
@@ -140,39 +142,17 @@ final class MappingCompiler {
         });
         MappedField field;
         try {
-            field = create(new FieldSpec(name, type, options, rules, subfields));
+            field = new FieldSpec(name, type, options, rules, subfields).create();
             field.index(JsonToken.VALUE_NULL, "", new ArrayList<>());
         } catch (IllegalArgumentException e) {
             throw options.error("has an invalid [format] or [null_value]: " + e.getMessage());
         }
         if (isSubfield && !field.copyTo().isEmpty()) throw options.error("is a subfield, and cannot have [copy_to]");
         options.finish();
-        if (field instanceof MappedDecimal || field instanceof MappedScaledFloat)
-            options.number("null_value", Double.NaN);
+        // The canonical mapping has a decimal's null value as a number, however it was written.
+        if (field.isDecimal()) options.number("null_value", Double.NaN);
         fields.put(name, field);
         return field;
-    }
-
-    static MappedField create(FieldSpec spec) {
-        return switch (spec.type()) {
-            case "text" -> new MappedText(spec);
-            case "keyword" -> new MappedKeyword(spec);
-            case "long" -> new MappedWholeNumber(spec, Long.MAX_VALUE);
-            case "unsigned_long" -> new MappedUnsignedLong(spec);
-            case "integer" -> new MappedWholeNumber(spec, Integer.MAX_VALUE);
-            case "short" -> new MappedWholeNumber(spec, Short.MAX_VALUE);
-            case "byte" -> new MappedWholeNumber(spec, Byte.MAX_VALUE);
-            case "binary" -> new MappedBinary(spec);
-            case "geo_point" -> new MappedGeoPoint(spec);
-            case "double", "float", "half_float" -> new MappedDecimal(spec);
-            case "scaled_float" -> new MappedScaledFloat(spec);
-            case "boolean" -> new MappedBoolean(spec);
-            case "ip" -> new MappedAddress(spec);
-            case "date" -> new MappedDate(spec);
-            default ->
-                throw invalid("No handler for type [" + spec.type() + "] declared on field [" + spec.name()
-                        + "]: the type is not supported");
-        };
     }
 
     private void count() {
@@ -185,7 +165,7 @@ final class MappingCompiler {
 
     private static JsonOptions section(JsonOptions root, String name) {
         return new JsonOptions(
-                Objects.requireNonNullElse(root.get(name), Json.object()), "[" + name + "]", MappingCompiler::invalid);
+                Objects.requireNonNullElse(root.get(name), Json.object()), "[" + name + "]", SluiceException::mapping);
     }
 
     private static Map<String, JsonNode> sorted(@Nullable JsonNode object) {

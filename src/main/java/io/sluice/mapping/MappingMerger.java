@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
+import io.sluice.mapping.field.Mapped;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedObject;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -67,14 +70,14 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         });
         JsonNode properties = source.path("properties");
         if (!properties.isObject() && !properties.isMissingNode()) {
-            throw MappingCompiler.invalid("[" + prefix + "properties] must be an object");
+            throw SluiceException.mapping("[" + prefix + "properties] must be an object");
         }
         properties.forEachEntry((name, definition) -> mergeProperty(target, name, definition, prefix, depth));
     }
 
     private void mergeProperty(ObjectNode parent, String name, JsonNode definition, String prefix, int depth) {
         if (name.isBlank()) throw SluiceException.illegalArgument("name cannot be empty string");
-        if (!definition.isObject()) throw MappingCompiler.invalid("Expected map for property [" + prefix + name + "]");
+        if (!definition.isObject()) throw SluiceException.mapping("Expected map for property [" + prefix + name + "]");
         int dot = name.indexOf('.');
         if (dot >= 0) {
             ObjectNode implied = Json.object();
@@ -86,7 +89,7 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         JsonNode existing = siblings.get(name);
         if (isObject(definition) && (existing == null || isObject(existing))) {
             if (existing == null && definition.isEmpty())
-                throw MappingCompiler.invalid("No type specified for field [" + prefix + name + "]");
+                throw SluiceException.mapping("No type specified for field [" + prefix + name + "]");
             mergeObject(siblings.withObjectProperty(name), definition, prefix + name + ".", depth + 1);
         } else if (existing == null || !keepExisting) {
             siblings.set(name, mergeField(existing, definition, prefix + name));

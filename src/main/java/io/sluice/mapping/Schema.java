@@ -3,8 +3,15 @@ package io.sluice.mapping;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
+import io.sluice.common.SluiceException;
 import io.sluice.common.Wildcards;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.field.FieldSpec;
+import io.sluice.mapping.field.IndexRules;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedKeyword;
+import io.sluice.mapping.field.MappedObject;
+import io.sluice.mapping.field.MappedText;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -151,7 +158,7 @@ public final class Schema {
 
     /** Describes a field that the index writer adds, so that queries and sorts can use it. */
     private MappedField metadataField(String name, String type, ObjectNode definition) {
-        var options = new JsonOptions(definition, name, MappingCompiler::invalid);
-        return MappingCompiler.create(new FieldSpec(name, type, options, rules, List.of()));
+        var options = new JsonOptions(definition, name, SluiceException::mapping);
+        return new FieldSpec(name, type, options, rules, List.of()).create();
     }
 }

@@ -5,6 +5,10 @@ import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.common.SluiceException;
 import io.sluice.common.SourcePaths;
+import io.sluice.mapping.field.GeoPoint;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.mapping.field.ValueFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A field as the {@code fields} of a hit or a get show it.
+ * A field as a hit or a get shows it beside the source.
  *
  * @param format null for a field that is not a number
  */

@@ -1,7 +1,7 @@
 package io.sluice.query;
 
-import io.sluice.mapping.MappedField;
-import io.sluice.mapping.MappedTerms;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedTerms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.sluice.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.JsonOptions;
-import io.sluice.mapping.GeoPoint;
-import io.sluice.mapping.MappedField;
-import io.sluice.mapping.MappedGeoPoint;
+import io.sluice.mapping.field.GeoPoint;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

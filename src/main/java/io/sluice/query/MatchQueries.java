@@ -1,7 +1,7 @@
 package io.sluice.query;
 
 import io.sluice.common.JsonOptions;
-import io.sluice.mapping.MappedField;
+import io.sluice.mapping.field.MappedField;
 import java.util.Map;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;

@@ -1,8 +1,8 @@
 package io.sluice.query;
 
 import io.sluice.common.JsonOptions;
-import io.sluice.mapping.Bounds;
-import io.sluice.mapping.MappedField;
+import io.sluice.mapping.field.Bounds;
+import io.sluice.mapping.field.MappedField;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.queryparser.classic.ParseException;

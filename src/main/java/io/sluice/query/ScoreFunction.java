@@ -1,7 +1,7 @@
 package io.sluice.query;
 
 import io.sluice.common.SluiceException;
-import io.sluice.mapping.MappedField;
+import io.sluice.mapping.field.MappedField;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;

@@ -1,9 +1,9 @@
 package io.sluice.query;
 
 import io.sluice.common.JsonOptions;
-import io.sluice.mapping.MappedField;
-import io.sluice.mapping.MappedTerms;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedTerms;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

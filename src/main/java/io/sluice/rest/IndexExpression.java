@@ -56,6 +56,11 @@ public record IndexExpression(
         return of(request.list("index")).withOptions(request);
     }
 
+    /** As {@link #of(RestRequest)}, but wildcards match closed indices too unless the request says otherwise. */
+    public static IndexExpression openOrClosed(RestRequest request) {
+        return of(request.list("index")).andClosed().withOptions(request);
+    }
+
     /** From the {@code index} variable alone. A path such as {@code /,} names no index, and must not be taken to mean them all. */
     public static IndexExpression explicit(RestRequest request) {
         if (request.list("index").isEmpty()) throw SluiceException.invalid("index is missing");

@@ -149,8 +149,7 @@ final class Batch {
             return Decision.of(operation, current, schema);
         } catch (RuntimeException e) {
             LOG.error("a document could not be parsed", e);
-            return new Decision.Answer(
-                    new Outcome.Failed(new SluiceException(400, "mapper_parsing_exception", "failed to parse: " + e)));
+            return new Decision.Answer(new Outcome.Failed(SluiceException.mapping("failed to parse: " + e)));
         }
     }
 

@@ -8,12 +8,25 @@ import io.sluice.mapping.Schemas;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.Route;
+import io.sluice.rest.admin.cat.CatEndpoints;
+import io.sluice.rest.admin.cluster.HealthEndpoint;
+import io.sluice.rest.admin.cluster.NodeEndpoints;
+import io.sluice.rest.admin.cluster.PlacementEndpoints;
+import io.sluice.rest.admin.cluster.StatsEndpoint;
+import io.sluice.rest.admin.cluster.StatusEndpoints;
+import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.health.NodeReports;
+import io.sluice.rest.admin.indices.AliasEndpoints;
+import io.sluice.rest.admin.indices.CatalogEditor;
+import io.sluice.rest.admin.indices.IndexEndpoints;
+import io.sluice.rest.admin.indices.IndexLifecycle;
+import io.sluice.rest.admin.indices.OpenCloseEndpoints;
 import io.sluice.transport.Transport;
 import io.sluice.write.WriteRouter;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Puts together every endpoint of this package. It also answers other nodes' calls for this node's figures. */
+/** Puts together every endpoint under this package. It also answers other nodes' calls for this node's figures. */
 public final class AdminEndpoints {
     private final IndexLifecycle lifecycle;
     private final List<Route> routes;

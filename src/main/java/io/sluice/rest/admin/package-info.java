@@ -1,8 +1,6 @@
 /**
- * The endpoints that manage indices and aliases and show the cluster's state. A change is a pure function of the
- * catalog, stored with one conditional write, so it happens whole or not at all. Health and the {@code _cat} tables are
- * views of one {@link io.sluice.rest.admin.ClusterHealth}, built from what each node says about itself when asked. Read
- * {@link io.sluice.rest.admin.AdminEndpoints} first.
+ * The endpoints that manage indices and show the cluster's state. {@link io.sluice.rest.admin.AdminEndpoints} puts together those of
+ * {@code indices}, {@code cluster} and {@code cat}, which all draw on {@code health}.
  */
 @NullMarked
 package io.sluice.rest.admin;

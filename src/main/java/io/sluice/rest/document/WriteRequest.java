@@ -109,7 +109,7 @@ final class WriteRequest extends DocumentRequest {
     private static byte[] source(RawJson body) {
         if (body.isObject()) return body.toBytes();
         String problem = body.length() == 0 ? "document is empty" : "a document must be a JSON object";
-        throw new SluiceException(400, "mapper_parsing_exception", "failed to parse, " + problem);
+        throw SluiceException.mapping("failed to parse, " + problem);
     }
 
     private String generateId() {

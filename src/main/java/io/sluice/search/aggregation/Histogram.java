@@ -6,7 +6,7 @@ import io.sluice.common.Encoder;
 import io.sluice.common.Json;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
-import io.sluice.mapping.ValueFormat;
+import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;

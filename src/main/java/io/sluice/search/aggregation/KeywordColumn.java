@@ -1,8 +1,8 @@
 package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.mapping.MappedAddress;
-import io.sluice.mapping.MappedField;
+import io.sluice.mapping.field.MappedAddress;
+import io.sluice.mapping.field.MappedField;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -3,7 +3,7 @@ package io.sluice.search.aggregation;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.common.JsonOptions;
-import io.sluice.mapping.ValueFormat;
+import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.mapping.MappedField;
-import io.sluice.mapping.ValueFormat;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.function.Consumer;

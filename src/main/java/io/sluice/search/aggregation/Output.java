@@ -2,7 +2,7 @@ package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.mapping.Schema;
-import io.sluice.mapping.ValueFormat;
+import io.sluice.mapping.field.ValueFormat;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongSupplier;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
-import io.sluice.mapping.ValueFormat;
+import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.util.Arrays;

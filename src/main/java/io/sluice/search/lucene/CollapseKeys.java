@@ -1,7 +1,7 @@
 package io.sluice.search.lucene;
 
 import io.sluice.common.SluiceException;
-import io.sluice.mapping.MappedField;
+import io.sluice.mapping.field.MappedField;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.Collection;

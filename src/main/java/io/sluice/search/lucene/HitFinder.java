@@ -2,7 +2,7 @@ package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
-import io.sluice.mapping.MappedField;
+import io.sluice.mapping.field.MappedField;
 import io.sluice.search.message.Hit;
 import io.sluice.search.message.Matches;
 import io.sluice.search.request.SearchRequest;

@@ -2,8 +2,8 @@ package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
-import io.sluice.mapping.MappedField;
-import io.sluice.mapping.ValueFormat;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.request.SortKey;
 import io.sluice.search.request.SortKey.Mode;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.SluiceException;
-import io.sluice.mapping.MappedAddress;
-import io.sluice.mapping.MappedField;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedAddress;
+import io.sluice.mapping.field.MappedField;
 import io.sluice.search.request.SortKey;
 import io.sluice.search.syntax.StandIns;
 import java.util.function.Function;

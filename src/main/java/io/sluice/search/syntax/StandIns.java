@@ -3,8 +3,8 @@ package io.sluice.search.syntax;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
-import io.sluice.mapping.MappedField;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedField;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

@@ -1,9 +1,0 @@
-package io.sluice.mapping;
-
-import com.fasterxml.jackson.databind.node.ObjectNode;
-
-/** A named place in a document: an object, or a field that holds values. */
-sealed interface Mapped permits MappedObject, MappedField {
-    /** The canonical mapping, which must not be changed. */
-    ObjectNode definition();
-}

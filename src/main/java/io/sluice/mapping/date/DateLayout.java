@@ -1,0 +1,193 @@
+package io.sluice.mapping.date;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.format.SignStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+
+/** One way to write a date: a format that OpenSearch names, or a java.time pattern. */
+sealed interface DateLayout {
+    /** Epoch milliseconds, or nothing if the text is not in this layout. */
+    OptionalLong parse(String text, ZoneId zone, boolean roundUp);
+
+    String print(long millis, ZoneId zone);
+
+    static DateLayout of(String name) {
+        return switch (name.startsWith("strict_") ? name.substring("strict_".length()) : name) {
+            case "epoch_millis" -> new Epoch(0);
+            case "epoch_second" -> new Epoch(3);
+            case "date_optional_time", "date_optional_time_nanos" -> Calendar.optionalTime(name.startsWith("strict_"));
+            case "date", "year_month_day" -> Calendar.of("uuuu-MM-dd");
+            case "year_month" -> Calendar.of("uuuu-MM");
+            case "year" -> Calendar.of("uuuu");
+            case "basic_date" -> Calendar.of("uuuuMMdd");
+            case "basic_date_time" -> Calendar.of("uuuuMMdd'T'HHmmss.SSSXX");
+            case "basic_date_time_no_millis" -> Calendar.of("uuuuMMdd'T'HHmmssXX");
+            case "date_time" -> Calendar.withFraction("XXX");
+            case "date_time_no_millis" -> Calendar.of("uuuu-MM-dd'T'HH:mm:ssXXX");
+            case "date_hour" -> Calendar.of("uuuu-MM-dd'T'HH");
+            case "date_hour_minute" -> Calendar.of("uuuu-MM-dd'T'HH:mm");
+            case "date_hour_minute_second" -> Calendar.of("uuuu-MM-dd'T'HH:mm:ss");
+            case "date_hour_minute_second_millis", "date_hour_minute_second_fraction" -> Calendar.withFraction("");
+            default -> {
+                try {
+                    if (name.isBlank()) throw new IllegalArgumentException("it is empty");
+                    yield Calendar.of(name);
+                } catch (IllegalArgumentException e) {
+                    throw new IllegalArgumentException("Invalid format: [" + name + "]: " + e.getMessage(), e);
+                }
+            }
+        };
+    }
+
+    /** A count of units since 1970, where a unit is 10^digits milliseconds. */
+    record Epoch(int digits) implements DateLayout {
+        private static final Pattern NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
+
+        @Override
+        public OptionalLong parse(String text, ZoneId zone, boolean roundUp) {
+            if (!NUMBER.matcher(text).matches()) return OptionalLong.empty();
+            try {
+                long millis = new BigDecimal(text)
+                        .movePointRight(digits)
+                        .setScale(0, RoundingMode.FLOOR)
+                        .longValueExact();
+                return OptionalLong.of(
+                        roundUp && digits > 0 && !text.contains(".") ? Math.addExact(millis, 999) : millis);
+            } catch (ArithmeticException outOfRange) {
+                return OptionalLong.empty();
+            }
+        }
+
+        @Override
+        public String print(long millis, ZoneId zone) {
+            return BigDecimal.valueOf(millis, digits).stripTrailingZeros().toPlainString();
+        }
+    }
+
+    /** Calendar fields. Those left out of a time are zero, or their largest when rounding up. */
+    record Calendar(DateTimeFormatter parser, DateTimeFormatter printer) implements DateLayout {
+        private static final String SECONDS = "uuuu-MM-dd'T'HH:mm:ss";
+
+        static Calendar of(String pattern) {
+            DateTimeFormatter both = strict(new DateTimeFormatterBuilder().appendPattern(pattern));
+            return new Calendar(both, both);
+        }
+
+        static Calendar withFraction(String zonePattern) {
+            var parser = new DateTimeFormatterBuilder()
+                    .appendPattern(SECONDS)
+                    .optionalStart()
+                    .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+                    .optionalEnd()
+                    .appendPattern(zonePattern);
+            return new Calendar(
+                    strict(parser), of(SECONDS + ".SSS" + zonePattern).printer());
+        }
+
+        static Calendar optionalTime(boolean padded) {
+            int width = padded ? 2 : 1;
+            var parser = new DateTimeFormatterBuilder()
+                    .appendValue(
+                            ChronoField.YEAR,
+                            padded ? 4 : 1,
+                            padded ? 4 : 9,
+                            padded ? SignStyle.EXCEEDS_PAD : SignStyle.NORMAL)
+                    .optionalStart()
+                    .appendLiteral('-')
+                    .appendValue(ChronoField.MONTH_OF_YEAR, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalStart()
+                    .appendLiteral('-')
+                    .appendValue(ChronoField.DAY_OF_MONTH, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalEnd()
+                    .optionalEnd()
+                    .optionalStart()
+                    .appendLiteral('T')
+                    .optionalStart()
+                    .appendValue(ChronoField.HOUR_OF_DAY, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalStart()
+                    .appendLiteral(':')
+                    .appendValue(ChronoField.MINUTE_OF_HOUR, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalStart()
+                    .appendLiteral(':')
+                    .appendValue(ChronoField.SECOND_OF_MINUTE, width, 2, SignStyle.NOT_NEGATIVE)
+                    .optionalStart()
+                    .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+                    .optionalEnd()
+                    .optionalStart()
+                    .appendLiteral(',')
+                    .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, false)
+                    .optionalEnd()
+                    .optionalEnd()
+                    .optionalEnd()
+                    .optionalStart()
+                    .appendZoneOrOffsetId()
+                    .optionalEnd()
+                    .optionalStart()
+                    .appendOffset("+HHmm", "Z");
+            return new Calendar(strict(parser), withFraction("XXX").printer());
+        }
+
+        private static DateTimeFormatter strict(DateTimeFormatterBuilder builder) {
+            return builder.toFormatter(Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
+        }
+
+        @Override
+        public OptionalLong parse(String text, ZoneId zone, boolean roundUp) {
+            var position = new ParsePosition(0);
+            // Unlike parse, parseObject reports a mismatch without an exception, and mismatches are routine here.
+            if (!(parser.toFormat().parseObject(text, position) instanceof TemporalAccessor fields)
+                    || position.getIndex() < text.length()) {
+                return OptionalLong.empty();
+            }
+            try {
+                ZoneId written = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), zone);
+                // Resolving an hour fills in the smaller units with zeros, which hides that they were left out.
+                TemporalAccessor given = roundUp ? parser.parseUnresolved(text, new ParsePosition(0)) : fields;
+                LocalTime time = LocalTime.of(
+                        get(fields, ChronoField.HOUR_OF_DAY, roundUp ? 23 : 0),
+                        get(given, ChronoField.MINUTE_OF_HOUR, roundUp ? 59 : 0),
+                        get(given, ChronoField.SECOND_OF_MINUTE, roundUp ? 59 : 0),
+                        get(given, ChronoField.NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
+                return OptionalLong.of(
+                        date(fields).atTime(time).atZone(written).toInstant().toEpochMilli());
+            } catch (DateTimeException | ArithmeticException noSuchDate) {
+                return OptionalLong.empty();
+            }
+        }
+
+        @Override
+        public String print(long millis, ZoneId zone) {
+            return printer.format(Instant.ofEpochMilli(millis).atZone(zone));
+        }
+
+        private static LocalDate date(TemporalAccessor fields) {
+            LocalDate whole = fields.query(TemporalQueries.localDate());
+            if (whole != null) return whole;
+            int year = get(fields, ChronoField.YEAR, get(fields, ChronoField.YEAR_OF_ERA, 1970));
+            if (fields.isSupported(ChronoField.DAY_OF_YEAR))
+                return LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
+            return LocalDate.of(
+                    year, get(fields, ChronoField.MONTH_OF_YEAR, 1), get(fields, ChronoField.DAY_OF_MONTH, 1));
+        }
+
+        private static int get(TemporalAccessor fields, ChronoField field, int fallback) {
+            return fields.isSupported(field) ? fields.get(field) : fallback;
+        }
+    }
+}

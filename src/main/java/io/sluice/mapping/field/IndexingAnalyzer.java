@@ -1,0 +1,65 @@
+package io.sluice.mapping.field;
+
+import java.io.IOException;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.AnalyzerWrapper;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+
+/**
+ * A text field's analyzer as the index writer uses it. Some legal chains make offsets go backward or start before the
+ * first position, and the writer would refuse such a document half-way through. Offsets are never indexed, so they are
+ * cleared.
+ */
+final class IndexingAnalyzer extends AnalyzerWrapper {
+    private final Analyzer analyzer;
+    private final int positionGap;
+
+    IndexingAnalyzer(Analyzer analyzer, int positionGap) {
+        super(GLOBAL_REUSE_STRATEGY);
+        this.analyzer = analyzer;
+        this.positionGap = positionGap;
+    }
+
+    @Override
+    protected Analyzer getWrappedAnalyzer(String field) {
+        return analyzer;
+    }
+
+    @Override
+    public int getPositionIncrementGap(String field) {
+        return positionGap;
+    }
+
+    @Override
+    protected TokenStreamComponents wrapComponents(String field, TokenStreamComponents components) {
+        return new TokenStreamComponents(components.getSource(), new Indexable(components.getTokenStream()));
+    }
+
+    private static final class Indexable extends TokenFilter {
+        private final OffsetAttribute offsets = addAttribute(OffsetAttribute.class);
+        private final PositionIncrementAttribute increment = addAttribute(PositionIncrementAttribute.class);
+        private boolean first;
+
+        Indexable(TokenStream input) {
+            super(input);
+        }
+
+        @Override
+        public void reset() throws IOException {
+            super.reset();
+            first = true;
+        }
+
+        @Override
+        public boolean incrementToken() throws IOException {
+            if (!input.incrementToken()) return false;
+            offsets.setOffset(0, 0);
+            if (first && increment.getPositionIncrement() == 0) increment.setPositionIncrement(1);
+            first = false;
+            return true;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.sluice.rest.admin.health;
+
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.cluster.ClusterAdmin.ClusterStatus;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The health of some indices at one instant.
+ *
+ * @param nodes those that answered
+ * @param indices each index's shards in order, by its name
+ */
+public record ClusterHealth(
+        Layout layout, SortedMap<String, NodeStatus> nodes, SortedMap<String, List<ShardHealth>> indices) {
+
+    static ClusterHealth of(ClusterStatus status, List<IndexMetadata> indices) {
+        Map<String, ShardHealth.NodeShards> nodes = new HashMap<>();
+        status.nodes().forEach((name, node) -> nodes.put(name, ShardHealth.NodeShards.of(node)));
+        SortedMap<String, List<ShardHealth>> judged = new TreeMap<>();
+        for (IndexMetadata index : indices) {
+            judged.put(
+                    index.name(),
+                    IntStream.range(0, index.shards())
+                            .mapToObj(number -> ShardHealth.judge(index, number, status.layout(), nodes))
+                            .toList());
+        }
+        return new ClusterHealth(status.layout(), status.nodes(), judged);
+    }
+
+    /** The same cluster, as if it had only these shards. */
+    public ClusterHealth narrowedTo(String index, List<ShardHealth> shards) {
+        return new ClusterHealth(layout, nodes, new TreeMap<>(Map.of(index, shards)));
+    }
+
+    public List<ClusterHealth> byIndex() {
+        return indices.entrySet().stream()
+                .map(index -> narrowedTo(index.getKey(), index.getValue()))
+                .toList();
+    }
+
+    /** The first index, which after {@link #byIndex} is the only one. */
+    public IndexMetadata index() {
+        return indices.firstEntry().getValue().getFirst().primary().index();
+    }
+
+    public Stream<ShardHealth> shards() {
+        return indices.values().stream().flatMap(List::stream);
+    }
+
+    public Stream<Copy> copies() {
+        return shards().flatMap(shard -> shard.copies().stream());
+    }
+
+    public boolean hasController() {
+        return layout.epoch() > 0;
+    }
+
+    public Status status() {
+        return hasController()
+                ? shards().map(ShardHealth::status)
+                        .max(Comparator.naturalOrder())
+                        .orElse(Status.GREEN)
+                : Status.RED;
+    }
+
+    public long count(Copy.State state) {
+        return copies().filter(copy -> copy.state() == state).count();
+    }
+
+    public long activePrimaries() {
+        return shards().filter(shard -> shard.primary().active()).count();
+    }
+
+    public long active() {
+        return copies().filter(Copy::active).count();
+    }
+
+    public long relocating() {
+        return shards().filter(ShardHealth::relocating).count();
+    }
+
+    public double activePercent() {
+        long inactive = count(Copy.State.INITIALIZING) + count(Copy.State.UNASSIGNED);
+        return inactive == 0 ? 100 : 100.0 * active() / (active() + inactive);
+    }
+}
