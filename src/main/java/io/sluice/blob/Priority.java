@@ -10,7 +10,7 @@ public enum Priority {
     /** A serving copy that lacks too much to fetch as urgent. */
     CATCH_UP(16),
     /** A copy that is not serving yet. */
-    RECOVERY(16),
+    RECOVERY(24),
     MERGE(8),
     /** A merged segment of more than one part. It is in no hurry, and each stream takes its part of the link from packs. */
     LARGE_MERGE(4),

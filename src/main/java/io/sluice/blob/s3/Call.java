@@ -29,7 +29,10 @@ final class Call {
     /** Each byte moved buys this much time, up to the stall timeout: 16 KB/s keeps a call alive. */
     private static final long NANOS_PER_BYTE = 62_500;
 
-    private static final int COPY_BUFFER_BYTES = 128 * 1024;
+    /** Writes to one file take turns in the kernel, so a file's stripes go faster in few large writes. */
+    private static final int COPY_BUFFER_BYTES = 512 * 1024;
+
+    private static final long GATHER_NANOS = 10_000_000;
     private static final ScopedValue<Call> CURRENT = ScopedValue.newInstance();
     private static final ScheduledThreadPoolExecutor WATCHDOG = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("s3-watchdog").daemon().factory());
@@ -96,14 +99,31 @@ final class Call {
     /** Copies a reply of known length. */
     void receive(InputStream reply, long length, BlobStore.Sink sink) throws IOException {
         byte[] buffer = new byte[(int) Math.min(length, COPY_BUFFER_BYTES)];
-        for (long left = length; left > 0; ) {
-            int count = reply.read(buffer, 0, (int) Math.min(left, buffer.length));
-            if (count < 0) throw new EOFException("the reply ended " + left + " bytes early");
-            left -= locally(() -> {
-                sink.accept(buffer, 0, count);
-                return count;
-            });
+        for (long left = length; left > 0; ) left -= copySome(reply, buffer, left, sink);
+    }
+
+    /** Passes on what arrives within a moment, also when the reply is cut after it. */
+    private int copySome(InputStream reply, byte[] buffer, long left, BlobStore.Sink sink) throws IOException {
+        int wanted = (int) Math.min(left, buffer.length);
+        long start = System.nanoTime();
+        int filled = 0;
+        try {
+            do {
+                int count = reply.read(buffer, filled, wanted - filled);
+                if (count < 0) throw new EOFException("the reply ended " + (left - filled) + " bytes early");
+                filled += count;
+            } while (filled < wanted && System.nanoTime() - start < GATHER_NANOS);
+            return filled;
+        } finally {
+            if (filled > 0) passOn(buffer, filled, sink);
         }
+    }
+
+    private void passOn(byte[] buffer, int count, BlobStore.Sink sink) throws IOException {
+        locally(() -> {
+            sink.accept(buffer, 0, count);
+            return count;
+        });
     }
 
     private <T> T run(Request<T> request) throws IOException {
