@@ -40,8 +40,13 @@ public final class Json {
 
     /** The 400 for what a parser threw. */
     public static SluiceException malformed(IOException e) {
-        String cause = e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
-        return SluiceException.parsing("malformed JSON: " + cause);
+        return SluiceException.parsing("malformed JSON: " + complaint(e));
+    }
+
+    /** What a parser found wrong, without its advice on Jackson's own settings. */
+    public static String complaint(IOException e) {
+        if (!(e instanceof JacksonException json)) return String.valueOf(e.getMessage());
+        return json.getOriginalMessage().replaceFirst("(?s)( \\(start marker| \\(bound as|: enable `).*", "");
     }
 
     public static byte[] toBytes(Object value) {

@@ -1,6 +1,5 @@
 package io.sluice.mapping;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
@@ -82,8 +81,8 @@ public final class DocumentParser {
                 throw SluiceException.mapping("failed to parse: there is text after the document");
             return pass;
         } catch (IOException e) {
-            String cause = e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
-            throw SluiceException.mapping("failed to parse: " + cause);
+
+            throw SluiceException.mapping("failed to parse: " + Json.complaint(e));
         }
     }
 

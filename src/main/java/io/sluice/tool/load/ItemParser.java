@@ -106,8 +106,7 @@ final class ItemParser {
         try {
             return EXACT_NUMBERS.readTree(text);
         } catch (JacksonException e) {
-            throw new BadLineException("not one JSON object: "
-                    + e.getOriginalMessage().replaceFirst("(?s)( \\(start marker| \\(bound as|: enable `).*", ""));
+            throw new BadLineException("not one JSON object: " + Json.complaint(e));
         }
     }
 

@@ -3,6 +3,7 @@ package io.sluice.check.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.check.history.Event;
+import io.sluice.launch.PortBlock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -10,15 +11,22 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpTest {
+    /** So that no other process listens on the port once it is closed. */
+    @AutoClose
+    private final PortBlock ports = PortBlock.reserve();
+
+    HttpTest() throws IOException {}
+
     @Test
     void anAnswerThatStopsHalfwayIsInDoubtAndARefusedConnectionIsNot() throws IOException {
         Http http;
-        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        try (ServerSocket server = new ServerSocket(ports.first(), 1, InetAddress.getLoopbackAddress())) {
             http = new Http("node", "http://127.0.0.1:" + server.getLocalPort(), Duration.ofSeconds(2));
             var answer = CompletableFuture.supplyAsync(() -> http.get("/"));
             try (Socket socket = server.accept()) {
