@@ -11,6 +11,7 @@ def mark($count; text): if ($count // 0) > 0 then " " + text else "" end;
 | .freshness.ms as $f
 | "\($trial) \(.settings.searches | whole)\($verdict)"
   + mark($s.sent - $s.answered; "lost \($s.sent - $s.answered)/\($s.refused)")
+  + mark($s.refused_ms.count; "in \($s.refused_ms.p50 | whole)/\($s.refused_ms.p99 | whole)")
   + mark($s.routed_ms.count; "r \($s.routed_ms.p50 | tenths)/\($s.routed_ms.p99 | tenths)")
   + mark($s.catalog_ms.count; "c \($s.catalog_ms.p99 | whole)")
   + mark($f.count; "f \($f.p50 | whole)/\(.freshness_p99_ms | whole)/\($f.max | whole)")

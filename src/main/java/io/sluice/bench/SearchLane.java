@@ -41,6 +41,7 @@ record SearchLane(
         long nanos = System.nanoTime() - dueNanos;
         if (!reply.ok()) {
             meter.count(failure(reply.status()), dueNanos, 1);
+            if (reply.status() == 429) meter.time(Timing.REFUSED, dueNanos, nanos);
             meter.error("search", reply.status(), reply::summary);
             return;
         }

@@ -54,7 +54,8 @@ public final class Report {
                 Timing.TEXT,
                 Timing.FILTER_SORT,
                 Timing.FACET,
-                Timing.LOOKUP);
+                Timing.LOOKUP,
+                Timing.REFUSED);
         counts(
                 report.putObject("checks"),
                 Count.HITS_CHECKED,

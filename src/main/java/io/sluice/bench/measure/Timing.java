@@ -18,6 +18,8 @@ public enum Timing {
     FILTER_SORT,
     FACET,
     LOOKUP,
+    /** Searches that got a 429. */
+    REFUSED,
     /** How long after it was due the generator got to a request. */
     GENERATOR_DELAY;
 
