@@ -20,8 +20,9 @@ import io.sluice.search.serve.Lanes;
 import io.sluice.search.serve.LocalSearcher;
 import io.sluice.transport.Transport;
 import java.time.Duration;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +38,10 @@ public final class SearchService implements AutoCloseable {
 
     private final Lanes lanes = Lanes.forProcessors(Runtime.getRuntime().availableProcessors());
 
-    /** Two threads, so that closing a view's files never delays a hedge. */
-    private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().daemon().name("search-timer-", 1).factory());
+    private final ScheduledExecutorService sweeper = timer("search-sweeper");
+
+    /** A thread of its own, so that closing a view's files never delays a hedge. */
+    private final ScheduledExecutorService callWatcher = timer("search-timer");
 
     private final SearchBodies bodies;
     private final LocalSearcher local;
@@ -56,14 +58,14 @@ public final class SearchService implements AutoCloseable {
         MemoryShares memory = MemoryShares.ofThisProcess();
         this.bodies = new SearchBodies(memory.bodies());
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
-        Peers peers = new Peers(cluster, transport, local, meters);
+        Peers peers = new Peers(cluster, transport, local, this::afterOneTick, meters);
         CopyChooser chooser = new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
         this.answers = new Answers(new Gatherer(chooser, peers), catalog, schemas, lanes.costly());
         this.fixedViews = new FixedViews(cluster, transport, answers, peers);
         RemoteSearcher.offer(local, transport, bodies);
-        repeat(Peers.TICK, peers::tick);
-        repeat(SWEEP, fixedViews::closeExpired);
-        repeat(SWEEP, local::closeExpiredViews);
+        repeat(peers::pingSilentNodes);
+        repeat(fixedViews::closeExpired);
+        repeat(local::closeExpiredViews);
         Gauge.builder("sluice.search.queued", lanes.cheap()::queued)
                 .tag("lane", "cheap")
                 .register(meters);
@@ -79,18 +81,26 @@ public final class SearchService implements AutoCloseable {
         Gauge.builder("sluice.search.fixed.views", fixedViews::openHere).register(meters);
     }
 
-    private void repeat(Duration period, Runnable chore) {
-        timers.scheduleWithFixedDelay(
-                () -> {
-                    try {
-                        chore.run();
-                    } catch (RuntimeException e) {
-                        LOG.error("a periodic search task failed, and will run again", e);
-                    }
-                },
-                period.toNanos(),
-                period.toNanos(),
-                TimeUnit.NANOSECONDS);
+    /** Once it is shut down it drops new tasks. */
+    private static ScheduledExecutorService timer(String name) {
+        return new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().daemon().name(name).factory(), new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private void afterOneTick(Runnable chore) {
+        callWatcher.schedule(() -> runLogged(chore), Peers.TICK.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void repeat(Runnable chore) {
+        sweeper.scheduleWithFixedDelay(() -> runLogged(chore), SWEEP.toNanos(), SWEEP.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private static void runLogged(Runnable chore) {
+        try {
+            chore.run();
+        } catch (RuntimeException e) {
+            LOG.error("a periodic search task failed, and will run again", e);
+        }
     }
 
     /** Whether this node has room for one more search. It is cheap to ask. */
@@ -112,7 +122,8 @@ public final class SearchService implements AutoCloseable {
 
     @Override
     public void close() {
-        timers.shutdown();
+        sweeper.shutdown();
+        callWatcher.shutdown();
         lanes.close();
         local.closeAllViews();
     }

@@ -80,6 +80,23 @@ class FanOutTest {
     }
 
     @Test
+    void manyShardsAreSharedOutOnlyToAggregate(@TempDir Path root) throws IOException {
+        try (SearchRig wide = new SearchRig(root, 20)) {
+            wide.load("{'price':1}", "{'price':2}", "{'price':4}");
+            String evenShards = "checkpoints=true&preference=_shards:0,2,4,6,8,10,12,14,16,18";
+            // A slow call may be hedged to the other replica.
+            TestCluster.eventually(() -> {
+                assertThat(wide.node("a1").search(evenShards, "").findValuesAsText("node"))
+                        .containsOnly("a1");
+                JsonNode summed = wide.node("a1").search(evenShards, "{'aggs':{'all':{'sum':{'field':'price'}}}}");
+                assertThat(summed.findValuesAsText("node"))
+                        .containsExactly("a1", "a1", "a1", "a1", "a1", "a1", "a2", "a2", "a2", "a2");
+                assertThat(summed.at("/aggregations/all/value").asInt()).isEqualTo(5);
+            });
+        }
+    }
+
+    @Test
     void aCustomPreferenceGetsTheSameCopyThroughEveryNode() {
         List<String> first = nodesAnswering(client, "shopper-7");
         for (RigNode node : rig.nodes())

@@ -5,9 +5,9 @@ import io.sluice.cluster.Layout;
 import io.sluice.index.LocalCopies;
 import io.sluice.search.message.ShardRef;
 import io.sluice.shard.Freshness;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +21,15 @@ public final class CopyChooser {
 
     /** Past this delay in its queue, a node looks for a replica that would be quicker than its own copy. */
     private static final long BACKLOG_NANOS = 10_000_000;
+
+    /**
+     * One thread answers a call, and aggregations visit every match. So past this many shards a second node's call is worth
+     * its cost. Other searches gain from one collector, which skips more with each shard.
+     */
+    private static final int AGGREGATED_SHARDS_PER_CALL = 6;
+
+    /** More than any node's recent latency. */
+    private static final double COST_OF_A_FULL_CALL = 1e15;
 
     private final ClusterView cluster;
     private final LocalCopies copies;
@@ -40,10 +49,10 @@ public final class CopyChooser {
     /**
      * The best copy that has not been tried, or null.
      *
-     * @param called nodes that the search calls anyway, and that can take this shard in the same call
+     * @param shardsOn how many of the search's shards a node has been given so far. This one can join them in one call
      */
     @Nullable
-    Choice choose(Target target, Search search, Set<Peer> called) {
+    Choice choose(Target target, Search search, ToIntFunction<Peer> shardsOn) {
         ShardRef shard = target.shard();
         if (shard.pin() != null)
             return target.misses().isEmpty() ? new Choice(peers.get(shard.pin().node()), 0) : null;
@@ -64,7 +73,7 @@ public final class CopyChooser {
                     : looksWell(peer, shard, layout, assignment, now);
             if (!likely) tier += DOUBTFUL;
             if (best != null && tier > best.tier()) continue;
-            double cost = cost(peer, local, preference, called, now);
+            double cost = cost(peer, local, search, shardsOn.applyAsInt(peer), now);
             if (best == null || tier < best.tier() || cost < bestCost) {
                 best = new Choice(peer, tier);
                 bestCost = cost;
@@ -112,13 +121,16 @@ public final class CopyChooser {
                 && !peer.refusedLately(shard.id(), now);
     }
 
-    private double cost(Peer peer, boolean local, Preference preference, Set<Peer> called, long now) {
+    private double cost(Peer peer, boolean local, Search search, int shardsGiven, long now) {
+        Preference preference = search.preference();
         // The shard is left out of the hash, so that shards with the same replicas share one call.
         if (preference.kind() == Preference.Kind.STICKY)
             return (double) BitMixer.mix64((long) preference.text().hashCode() << 32 ^ peer.name.hashCode());
+        if (shardsGiven >= AGGREGATED_SHARDS_PER_CALL
+                && !search.task().body().request().aggregations().isEmpty()) return COST_OF_A_FULL_CALL * shardsGiven;
         if (local) return -2;
         // The jitter keeps every gatherer from turning to the same node at once.
-        return called.contains(peer)
+        return shardsGiven > 0
                 ? -1
                 : peer.cost(now) * ThreadLocalRandom.current().nextDouble(1, 1.5);
     }

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -65,7 +64,12 @@ final class FanOut {
         Map<Peer, Attempt> attempts = new LinkedHashMap<>();
         List<CompletableFuture<List<Part>>> parts = new ArrayList<>();
         for (Target target : targets) {
-            Choice choice = chooser.choose(target, search, attempts.keySet());
+            Choice choice = chooser.choose(
+                    target,
+                    search,
+                    peer -> attempts.containsKey(peer)
+                            ? attempts.get(peer).targets.size()
+                            : 0);
             if (choice == null) parts.add(CompletableFuture.completedFuture(failed(List.of(target), spare)));
             else
                 attempts.computeIfAbsent(choice.peer(), peer -> new Attempt(peer, spare))
@@ -224,7 +228,7 @@ final class FanOut {
         private boolean hasEqualCopies(List<Target> missed) {
             int worstTier = search.preference().worstTierInHaste(tier);
             for (Target target : missed) {
-                Choice next = chooser.choose(target, search, Set.of());
+                Choice next = chooser.choose(target, search, _ -> 0);
                 if (next == null || next.tier() > worstTier) return false;
             }
             return true;

@@ -13,11 +13,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Every node that this one searches on, itself included, and the calls under way to them. Any thread may call it. */
 public final class Peers {
-    /** How often {@link #tick} should run. One sweep over all calls is cheaper than a timer for each. */
+    /** How often calls are checked. One sweep over them all is cheaper than a timer for each. */
     public static final Duration TICK = Duration.ofMillis(5);
 
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
@@ -40,12 +41,16 @@ public final class Peers {
     private final ClusterView cluster;
     private final Transport transport;
     private final Peer self;
+    private final Ticker ticker;
     private final Counter extraCalls;
     private final ConcurrentMap<String, Peer> others = new ConcurrentHashMap<>();
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
     private final AtomicInteger credit = new AtomicInteger(CALLS_PER_EXTRA * MAX_SAVED_EXTRAS);
 
-    public Peers(ClusterView cluster, Transport transport, ShardSearcher local, MeterRegistry meters) {
+    /** The executor runs its tasks one {@link #TICK} later. */
+    public Peers(
+            ClusterView cluster, Transport transport, ShardSearcher local, Executor nextTick, MeterRegistry meters) {
+        this.ticker = new Ticker(nextTick, this::checkCalls, () -> !calls.isEmpty());
         this.extraCalls = meters.counter("sluice.search.extra.calls");
         this.cluster = cluster;
         this.transport = transport;
@@ -90,6 +95,7 @@ public final class Peers {
         if (reply.isDone() && !reply.isCompletedExceptionally()) return;
         Call call = new Call(peer, peer.slowNanos(wide), deadlineNanos, listener);
         calls.add(call);
+        ticker.wake();
         peer.callStarted();
         reply.whenComplete((_, failure) -> {
             calls.remove(call);
@@ -107,9 +113,14 @@ public final class Peers {
         });
     }
 
-    public void tick() {
+    private void checkCalls() {
         long now = System.nanoTime();
         for (Call call : calls) call.check(now);
+    }
+
+    /** Call it a few times a second. A silent node gets no searches, so only this finds that it is back. */
+    public void pingSilentNodes() {
+        long now = System.nanoTime();
         for (Peer peer : others.values()) {
             // Every node would keep dialling every absent one, and the layout will say when it is back.
             if (peer.silent(now) && cluster.layout().isAlive(peer.name)) ping(peer, now, now);

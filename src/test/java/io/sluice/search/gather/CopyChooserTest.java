@@ -14,7 +14,6 @@ import io.sluice.search.request.SearchBody;
 import io.sluice.shard.Freshness;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,7 +25,7 @@ class CopyChooserTest implements ClusterView, LocalCopies {
 
     private final ShardRef shard = new ShardRef(new IndexRef("items", "uuid", 1, null), 0, 0, -1, null);
     private final Layout layout = new Layout(1, 1, "primary", new TreeMap<>(), new TreeMap<>());
-    private final Peers peers = new Peers(this, null, null, new SimpleMeterRegistry());
+    private final Peers peers = new Peers(this, null, null, null, new SimpleMeterRegistry());
 
     CopyChooserTest() {
         layout.shards()
@@ -39,7 +38,7 @@ class CopyChooserTest implements ClusterView, LocalCopies {
         Task task = new Task(new SearchBody(new byte[0]), 0, Freshness.LIMIT_MILLIS, false, null, null);
         Search search = new Search(task, List.of(shard), Preference.parse(preference), false, Duration.ofMinutes(1));
         return new CopyChooser(this, this, peers, () -> queueMillis * MILLI)
-                .choose(Target.of(shard), search, Set.of())
+                .choose(Target.of(shard), search, _ -> 0)
                 .peer()
                 .name;
     }
