@@ -15,8 +15,8 @@ import io.sluice.client.Client;
 import io.sluice.client.Endpoint;
 import io.sluice.client.Request;
 import io.sluice.client.Topology;
-import io.sluice.common.EventLoops;
 import io.sluice.common.Json;
+import io.sluice.common.Vertxes;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import java.io.IOException;
@@ -59,8 +59,7 @@ final class Bench implements AutoCloseable {
     /** Finds the index, or makes an empty one. */
     static Bench open(TargetOptions target, TrafficOptions options) throws IOException, InterruptedException {
         options.validate();
-        Vertx vertx =
-                EventLoops.start(new VertxOptions().setEventLoopPoolSize(64).setUseDaemonThread(true));
+        Vertx vertx = Vertxes.start(new VertxOptions().setEventLoopPoolSize(64).setUseDaemonThread(true));
         return new Bench(vertx, target, options);
     }
 

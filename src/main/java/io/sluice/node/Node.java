@@ -16,8 +16,8 @@ import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.control.ClusterNode;
 import io.sluice.cluster.control.ClusterSettings;
-import io.sluice.common.EventLoops;
 import io.sluice.common.ShardId;
+import io.sluice.common.Vertxes;
 import io.sluice.format.Keys;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LocalCopies;
@@ -60,7 +60,7 @@ final class Node {
     private static final long HAND_OVER_SECONDS = 30;
 
     private final Fibers fibers = new ThreadFibers();
-    private final Vertx vertx = EventLoops.start();
+    private final Vertx vertx = Vertxes.start();
     private final PrometheusMeterRegistry meters = Metrics.newRegistry();
     private final TcpTransport transport;
     private final CatalogService catalog;

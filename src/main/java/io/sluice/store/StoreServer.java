@@ -1,8 +1,8 @@
 package io.sluice.store;
 
 import io.sluice.blob.s3.StoreCredentials;
-import io.sluice.common.EventLoops;
 import io.sluice.common.Failures;
+import io.sluice.common.Vertxes;
 import io.sluice.store.disk.ObjectStore;
 import io.sluice.store.fault.FaultInjector;
 import io.sluice.store.protocol.Authenticator;
@@ -60,7 +60,7 @@ public final class StoreServer implements Closeable {
         CapShare share = new CapShare(peers, statistics::requests, faults);
         s3 = new S3Handler(new Operations(objects), faults, statistics, authenticator, partition);
         admin = new AdminHandler(faults, statistics, share, peers, authenticator);
-        vertx = EventLoops.start(new VertxOptions().setEventLoopPoolSize(EVENT_LOOPS));
+        vertx = Vertxes.start(new VertxOptions().setEventLoopPoolSize(EVENT_LOOPS));
         if (peers.count() > 0) requestThreads.execute(share::rebalanceUntilInterrupted);
     }
 

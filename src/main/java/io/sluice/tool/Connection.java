@@ -5,7 +5,7 @@ import io.sluice.client.Client;
 import io.sluice.client.NodeOptions;
 import io.sluice.client.Reply;
 import io.sluice.client.Request;
-import io.sluice.common.EventLoops;
+import io.sluice.common.Vertxes;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import java.time.Duration;
 /** A command's way into a cluster. Opening it fails at once if no node answers or the password is wrong. */
 public record Connection(Vertx vertx, Client client) implements AutoCloseable {
     public static Connection open(NodeOptions options) throws IOException {
-        Vertx vertx = EventLoops.start(new VertxOptions().setEventLoopPoolSize(2));
+        Vertx vertx = Vertxes.start(new VertxOptions().setEventLoopPoolSize(2));
         try {
             Client client = new Client(vertx, options.nodes(), options.access());
             Reply reply = client.call(Request.get("/").within(Duration.ofSeconds(10)));

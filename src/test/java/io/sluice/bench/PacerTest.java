@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.sluice.bench.measure.Meter;
-import io.sluice.common.EventLoops;
+import io.sluice.common.Vertxes;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -18,7 +18,7 @@ final class PacerTest {
         int[] callsInSecond = new int[3];
         // All of it lies in the past, so nothing sleeps.
         long from = System.nanoTime() - 3 * SECOND;
-        Vertx vertx = EventLoops.start();
+        Vertx vertx = Vertxes.start();
         try {
             new Pacer(
                             vertx.getOrCreateContext(),

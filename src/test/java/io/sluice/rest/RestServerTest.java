@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.common.EventLoops;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
+import io.sluice.common.Vertxes;
 import io.sluice.metrics.Metrics;
 import io.sluice.security.Role;
 import io.vertx.core.Vertx;
@@ -52,7 +52,7 @@ class RestServerTest {
 
     @BeforeAll
     static void start() throws IOException {
-        vertx = EventLoops.start();
+        vertx = Vertxes.start();
         List<Route> routes = List.of(
                 Route.named("echo", Role.WRITE)
                         .on("PUT POST", "/{index}/_doc/{id}")

@@ -3,9 +3,9 @@ package io.sluice.transport;
 import static io.sluice.launch.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.common.EventLoops;
 import io.sluice.common.Failures;
 import io.sluice.common.SluiceException;
+import io.sluice.common.Vertxes;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
 import io.sluice.transport.Transport.Action;
@@ -42,7 +42,7 @@ class TcpTransportTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final byte[] HELLO = {1, 2, 3};
 
-    private final Vertx vertx = EventLoops.start();
+    private final Vertx vertx = Vertxes.start();
     private final AddressBook addresses = new AddressBook();
     private final List<AutoCloseable> open = new CopyOnWriteArrayList<>();
     private final List<CompletableFuture<byte[]>> hanging = new CopyOnWriteArrayList<>();

@@ -5,8 +5,8 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.control.ClusterNode;
 import io.sluice.cluster.control.ClusterSettings;
-import io.sluice.common.EventLoops;
 import io.sluice.common.ShardId;
+import io.sluice.common.Vertxes;
 import io.sluice.security.Security;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.TcpTransport;
@@ -29,7 +29,7 @@ final class DrillNode implements AutoCloseable {
     record Site(
             Vertx vertx, Security security, String coordinator, FakeCatalog catalog, FakeReplication.Bucket bucket) {
         Site(Security security, String coordinator) {
-            this(EventLoops.start(), security, coordinator, new FakeCatalog(0, "{}"), new FakeReplication.Bucket());
+            this(Vertxes.start(), security, coordinator, new FakeCatalog(0, "{}"), new FakeReplication.Bucket());
         }
 
         void createIndex(int shards) {

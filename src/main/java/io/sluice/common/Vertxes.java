@@ -4,8 +4,8 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 
 /** Starts Vert.x. */
-public final class EventLoops {
-    private EventLoops() {}
+public final class Vertxes {
+    private Vertxes() {}
 
     public static Vertx start() {
         return start(new VertxOptions());
