@@ -9,6 +9,8 @@ import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.Stamp;
 import io.sluice.common.ShardId;
 import io.sluice.coordinator.Registration;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -24,13 +26,19 @@ import java.util.stream.Collectors;
 final class PlannedCluster {
     static final double CAP_PER_NODE = 10;
     private static final long STEP_MILLIS = 100;
+private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final FakeReplication.Bucket bucket = new FakeReplication.Bucket();
     final Map<String, FakeReplication> running = new TreeMap<>();
     final Map<String, Set<ShardId>> disks = new TreeMap<>();
     Planner planner;
-    long planningNanos;
-    long deltaBytes;
+    /** The thread's CPU time in plans that changed the layout, and in those that did not. */
+long changeNanos;
+
+long idleNanos;
+long deltaBytes;
+/** How often a node was sent a layout at once, because it had to act on it. */
+long pushes;
     /** Runs after each plan. */
     Runnable invariant = () -> {};
 
@@ -127,9 +135,10 @@ final class PlannedCluster {
     /** Returns whether any assignment changed. */
     boolean step() {
         nowMillis += STEP_MILLIS;
-        long start = System.nanoTime();
-        LayoutDelta delta = planner.plan(nowMillis);
-        planningNanos += System.nanoTime() - start;
+        long start = THREADS.getCurrentThreadCpuTime(); LayoutDelta delta = planner.plan(nowMillis);
+long took = THREADS.getCurrentThreadCpuTime() - start;
+if (delta == null) idleNanos += took;
+else changeNanos += took;
         if (delta != null) deliver(delta);
         invariant.run();
         for (String name : List.copyOf(awake)) {
@@ -199,16 +208,14 @@ final class PlannedCluster {
     }
 
     private void report(FakeReplication node) {
-        NodeStatus status = node.step(layout, assigned.getOrDefault(node.name, Set.of()));
-        long start = System.nanoTime();
-        planner.onStatus(node.name, status, nowMillis);
-        planningNanos += System.nanoTime() - start;
+        planner.onStatus(node.name, node.step(layout, assigned.getOrDefault(node.name, Set.of())), nowMillis);
     }
 
     private void deliver(LayoutDelta delta) {
         byte[] bytes = delta.toBytes();
         deltaBytes += bytes.length;
         Layout before = layout;
+pushes += delta.concerns(before).distinct().count();
         layout = LayoutDelta.fromBytes(bytes).applyTo(layout);
         assertThat(Stamp.of(layout)).isEqualTo(delta.to());
         delta.shards().forEach((shard, change) -> {
