@@ -142,7 +142,9 @@ final class Link {
             return;
         }
         int silentTicks = connection.tick();
-        if (silentTicks > 2) noteFailure();
+        // Either end may have hundreds of handshakes queued, and a complaint could cost a healthy writer its shards.
+        boolean firstHandshake = wiring.tls() != null && !failing && connection.isConnected() && !connection.isReady();
+        if (silentTicks > (firstHandshake ? HANDSHAKE_TICKS : 2)) noteFailure();
         int limit = connection.isReady() ? RETIRE_TICKS : connection.isConnected() ? HANDSHAKE_TICKS : CONNECT_TICKS;
         if (silentTicks > limit) retire(connection);
     }

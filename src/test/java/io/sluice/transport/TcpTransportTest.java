@@ -154,6 +154,18 @@ class TcpTransportTest {
         assertThat(hanging).isEmpty();
     }
 
+    @Test
+    void aSlowHandshakeIsNoCauseForComplaint(@TempDir Path directory) throws IOException {
+        try (ServerSocket busy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            addresses.put("busy", "127.0.0.1:" + busy.getLocalPort());
+            TcpTransport caller =
+                    start("caller", SecurityFiles.generate(directory.resolve("ours"), List.of("localhost")));
+            assertThat(failureOf(caller.call("busy", ECHO, HELLO, Duration.ofSeconds(5))))
+                    .hasMessageContaining("did not answer");
+            assertThat(addresses.unreachable()).isEmpty();
+        }
+    }
+
     private TcpTransport start(String name, Security security) {
         TcpTransport transport = new TcpTransport(vertx, name, "127.0.0.1", 0, addresses, security);
         addresses.put(name, "127.0.0.1:" + transport.port());

@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Groups stay whole at every size. It prints what each event cost the planner, from the largest down, which warms the JVM. */
 class LargeClusterTest {
-private static final int FAILOVERS = 20;
+    private static final int FAILOVERS = 20;
+
     @ParameterizedTest
     @CsvSource({"1000,4000", "300,400", "48,64", "12,16"})
     void groupsStayWhole(int nodes, int shards) {
@@ -27,14 +28,20 @@ private static final int FAILOVERS = 20;
         measure(cluster, "an idle second", 20, () -> cluster.run(Duration.ofSeconds(20)));
 
         long bytes = cluster.deltaBytes;
-long pushes = cluster.pushes;
-measure(cluster, "failover and return", FAILOVERS, () -> {
-for (int i = 0; i < FAILOVERS; i++) {
-String writer = cluster.writers().iterator().next();
-cluster.kill(writer); cluster.settle().start(writer); cluster.settle(); } });
-int shardsOfGroup = Math.ceilDiv(shards, nodes / 4);
-assertThat((cluster.deltaBytes - bytes) / FAILOVERS).as("bytes to each node").isLessThan(300L * shardsOfGroup);
-assertThat((cluster.pushes - pushes) / FAILOVERS).as("pushes").isLessThanOrEqualTo(3 * Group.SIZE);
+        long pushes = cluster.pushes;
+        measure(cluster, "failover and return", FAILOVERS, () -> {
+            for (int i = 0; i < FAILOVERS; i++) {
+                String writer = cluster.writers().iterator().next();
+                cluster.kill(writer);
+                cluster.settle().start(writer);
+                cluster.settle();
+            }
+        });
+        int shardsOfGroup = Math.ceilDiv(shards, nodes / 4);
+        assertThat((cluster.deltaBytes - bytes) / FAILOVERS)
+                .as("bytes to each node")
+                .isLessThan(300L * shardsOfGroup);
+        assertThat((cluster.pushes - pushes) / FAILOVERS).as("pushes").isLessThanOrEqualTo(3 * Group.SIZE);
         assertWhole(cluster, nodes / 4);
 
         measure(cluster, "rolling restart, for each node", nodes, () -> {
@@ -78,8 +85,8 @@ assertThat((cluster.pushes - pushes) / FAILOVERS).as("pushes").isLessThanOrEqual
 
     private static void measure(PlannedCluster cluster, String event, int times, Runnable work) {
         long changeNanos = cluster.changeNanos;
-long idleNanos = cluster.idleNanos;
-long pushes = cluster.pushes;
+        long idleNanos = cluster.idleNanos;
+        long pushes = cluster.pushes;
         long bytes = cluster.deltaBytes;
         int downloads = cluster.bucket.downloads;
         work.run();
@@ -87,7 +94,10 @@ long pushes = cluster.pushes;
                 "%4d nodes, %-40s %7.2f ms in changes, %7.2f ms between, %7d bytes to each node, %5d pushes, %5d copies loaded%n",
                 cluster.disks.size(),
                 event + ":",
-                (cluster.changeNanos - changeNanos) / 1e6 / times, (cluster.idleNanos - idleNanos) / 1e6 / times, (cluster.deltaBytes - bytes) / times, (cluster.pushes - pushes) / times,
+                (cluster.changeNanos - changeNanos) / 1e6 / times,
+                (cluster.idleNanos - idleNanos) / 1e6 / times,
+                (cluster.deltaBytes - bytes) / times,
+                (cluster.pushes - pushes) / times,
                 cluster.bucket.downloads - downloads);
     }
 }

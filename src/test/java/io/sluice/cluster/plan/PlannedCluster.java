@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Assignment;
 import io.sluice.cluster.LayoutDelta;
-import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.Stamp;
 import io.sluice.common.ShardId;
 import io.sluice.coordinator.Registration;
@@ -26,19 +25,19 @@ import java.util.stream.Collectors;
 final class PlannedCluster {
     static final double CAP_PER_NODE = 10;
     private static final long STEP_MILLIS = 100;
-private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final FakeReplication.Bucket bucket = new FakeReplication.Bucket();
     final Map<String, FakeReplication> running = new TreeMap<>();
     final Map<String, Set<ShardId>> disks = new TreeMap<>();
     Planner planner;
     /** The thread's CPU time in plans that changed the layout, and in those that did not. */
-long changeNanos;
+    long changeNanos;
 
-long idleNanos;
-long deltaBytes;
-/** How often a node was sent a layout at once, because it had to act on it. */
-long pushes;
+    long idleNanos;
+    long deltaBytes;
+    /** How often a node was sent a layout at once, because it had to act on it. */
+    long pushes;
     /** Runs after each plan. */
     Runnable invariant = () -> {};
 
@@ -135,10 +134,11 @@ long pushes;
     /** Returns whether any assignment changed. */
     boolean step() {
         nowMillis += STEP_MILLIS;
-        long start = THREADS.getCurrentThreadCpuTime(); LayoutDelta delta = planner.plan(nowMillis);
-long took = THREADS.getCurrentThreadCpuTime() - start;
-if (delta == null) idleNanos += took;
-else changeNanos += took;
+        long start = THREADS.getCurrentThreadCpuTime();
+        LayoutDelta delta = planner.plan(nowMillis);
+        long took = THREADS.getCurrentThreadCpuTime() - start;
+        if (delta == null) idleNanos += took;
+        else changeNanos += took;
         if (delta != null) deliver(delta);
         invariant.run();
         for (String name : List.copyOf(awake)) {
@@ -215,7 +215,7 @@ else changeNanos += took;
         byte[] bytes = delta.toBytes();
         deltaBytes += bytes.length;
         Layout before = layout;
-pushes += delta.concerns(before).distinct().count();
+        pushes += delta.concerns(before).distinct().count();
         layout = LayoutDelta.fromBytes(bytes).applyTo(layout);
         assertThat(Stamp.of(layout)).isEqualTo(delta.to());
         delta.shards().forEach((shard, change) -> {
