@@ -21,6 +21,39 @@ We had expected the S3 client and the per-refresh flush to lead. Lucene's postin
 
 `HeapNormsPostings` reads a field's norms into a byte array before its postings are written. The files are the same. It costs one byte a document during a merge.
 
+## The second profile
+
+A quarter of the full load: one writer with 100 shards of 1,000 listings, three replica nodes, 6,250 updates/s, on 12 vCPUs of a busy machine. async-profiler, all four processes, 65 s after the traffic began:
+
+| Share | Work |
+|---|---|
+| 20% | Merges |
+| 18% | Applying writes |
+| 13% | Flushes |
+| 9% | The collector |
+| 8% | The compiler |
+| 5% | Replicas' writing and opening of files |
+| 5% | Unmapping and deleting them, of which 2.6 points were the JVM stopping each thread in turn to close a mapping |
+
+Nothing stood out any more, and allocation was as flat: 1.9 GB/s, with no site over 6%. One 30 s run for each row:
+
+| Change | Nodes' cores | Freshness p99, ms | Acknowledgment p99, ms | Stored, MB/s | Requests/s |
+|---|---|---|---|---|---|
+| `09dc3a2` | 8.1 | 1,400 | 501 | 78 | 68 |
+| [Refreshes in phases](refresh-phases.md) | 7.9 | 1,175 | 295 | 77 | 91 |
+| No merges for deletes below the floor, and flushes unmapped in eights | 7.0 | 1,233 | 248 | 67 | 81 |
+| The same with 4 GB heaps, 120 s of warm-up in place of 60, and no profiler | 5.9 | 1,129 | 249 | 66 | 82 |
+| The same with G1 | 5.2 | 1,150 | 244 | 66 | 81 |
+
+- A shard of 1,000 listings passes Lucene's limit of 20% deleted every few seconds, and was rewritten whole each time. We expected ignoring those deletes to halve the bytes. It took off 13%: a flush of 62 listings is itself about twice their size, since nearly every term in it is new.
+- G1 takes 12% less CPU. ZGC stays the default for the sake of search tails.
+
 ## Not tried
 
-Three quarters of updates change a price or a stock count, and each indexes the whole listing again. Doc-values updates would avoid that, but those fields are also points, and replicas would need the updates shipped as deletes are.
+Three quarters of updates change a price or a stock count, and each indexes the whole listing again. Postings are 37% of the profile above, so avoiding that is the one large gain left. We weighed three ways and built none.
+
+| Way | Against it |
+|---|---|
+| Lucene's doc-values updates | Each flush rewrites the field's whole column in every segment touched, and the fields are also points |
+| An overlay of new values on old segments, shipped as deletes are | Points, sorting, sources and every per-segment cache must see it, and merges must carry it over. On 40 million items it helps only if it holds the 400,000 hot ones |
+| Indexing at the refresh, so that only an item's last version is indexed | It gains only on tiny shards, moves the work into the freshness budget, and acknowledges documents that Lucene may refuse |

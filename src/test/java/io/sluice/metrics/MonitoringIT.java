@@ -18,10 +18,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What an operator is shown, against what can be seen from outside. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--nodes=3");
@@ -40,7 +44,9 @@ class MonitoringIT {
         CLUSTER.awaitGreen();
     }
 
+    /** First, since a new primary or an ageing pack makes checkpoints of its own, and this counts them. */
     @Test
+    @Order(1)
     void aReplicaThatIsCutOffReportsTheLagThatClientsSee() throws Exception {
         String primary = CLUSTER.primaryOf("items", 0);
         String replica = CLUSTER.nodesHolding("items", 0, false).getFirst();
