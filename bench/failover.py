@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times one failover, restart or move on nodes of two cores each, under one node's share of the standard traffic.
 
-It needs Linux and six cores. Three nodes hold five shards, with TLS. The replica that is next in line has two cores. The
-writer shares two with the other replica, and the store, coordinator and generator have the last two.
+It needs Linux and six cores. Three nodes hold five shards, with TLS, and each is pinned to two of the cores. The store,
+the coordinator and the generator take their time from all six.
 """
 
 import argparse
@@ -30,17 +30,17 @@ class Cluster:
         self.directory = options.dir / "run"
         self.security = options.dir / "security"
         first = options.first_core
-        self.shared, self.alone, self.others = (
-            f"{core}-{core + 1}" for core in range(first, first + 6, 2)
-        )
-        self.cores = {}
+        self.all_cores = f"{first}-{first + 5}"
+        self.cores = {
+            f"node-{number + 1}": f"{first + 2 * number}-{first + 2 * number + 1}"
+            for number in range(3)
+        }
 
     def command(self, cores, *arguments):
         return ["taskset", "-c", cores, str(SLUICE), *map(str, arguments)]
 
     def sluice(self, *arguments):
-        everywhere = f"{self.shared},{self.alone},{self.others}"
-        command = self.command(everywhere, *arguments)
+        command = self.command(self.all_cores, *arguments)
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def up(self):
@@ -48,7 +48,6 @@ class Cluster:
             *("up", "--dir", self.directory, "--port", self.options.port, "--nodes", 3),
             *("--security", self.security, "--processors", 2, "--heap", "2g"),
             f"--java-opts={self.options.java_opts}",
-            *(f"--node-arg={argument}" for argument in self.options.node_arg),
         )
 
     def down(self):
@@ -79,7 +78,7 @@ class Cluster:
         login = next(line for line in passwords if line.startswith("admin:"))
         request = urllib.request.Request(
             self.members()[node]["url"] + path,
-            body and json.dumps(body).encode(),
+            body,
             {
                 "Authorization": "Basic " + base64.b64encode(login.encode()).decode(),
                 "Content-Type": "application/json",
@@ -107,11 +106,12 @@ class Cluster:
         print(f"writer {writer}, controller {controller}")
         return writer, *sorted(replicas, key=lambda node: (node == controller, node))
 
-    def pin(self, cores):
-        self.cores = cores
-        for name, member in self.members().items():
-            pinning = ["-apc", cores.get(name, self.others), str(member["pid"])]
-            subprocess.run(["taskset", *pinning], check=False, capture_output=True)
+    def pin(self):
+        for node, cores in self.cores.items():
+            pinning = ["taskset", "-apc", cores, str(self.members()[node]["pid"])]
+            # It fails if a thread ends meanwhile.
+            while subprocess.run(pinning, check=False, capture_output=True).returncode:
+                self.signal(node, 0)
 
     def signal(self, node, number):
         os.kill(self.members()[node]["pid"], number)
@@ -166,7 +166,10 @@ def inject(fault, cluster, writer, successor, other):
         cluster.restart(successor, signal.SIGKILL)
     elif fault == "move":
         move = {"index": INDEX, "shard": 0, "from_node": writer, "to_node": successor}
-        cluster.call(other, "/_cluster/reroute", {"commands": [{"move": move}]})
+        body = json.dumps({"commands": [{"move": move}]})
+        cluster.call(other, "/_cluster/reroute", body.encode())
+    elif fault == "merge":
+        cluster.call(writer, f"/{INDEX}/_forcemerge?max_num_segments=1", b"")
     elif fault == "rolling":
         for node in successor, writer, other:
             cluster.restart(node, signal.SIGTERM)
@@ -209,7 +212,8 @@ def report(timeline, step):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "fault", choices=["none", "kill", "pause", "restart", "move", "rolling"]
+        "fault",
+        choices=["none", "kill", "pause", "restart", "move", "merge", "rolling"],
     )
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--first-core", type=int, default=0)
@@ -218,19 +222,16 @@ def main():
     parser.add_argument("--after", type=int, default=20, help="seconds of traffic")
     parser.add_argument("--step", type=int, default=5, help="seconds in a printed line")
     parser.add_argument("--java-opts", default="", help="for the nodes")
-    parser.add_argument("--node-arg", action="append", default=[])
     options = parser.parse_args()
     cluster = Cluster(options)
     cluster.prepare()
     cluster.up()
     try:
         writer, successor, other = cluster.roles()
-        cluster.pin(
-            {writer: cluster.shared, other: cluster.shared, successor: cluster.alone}
-        )
+        cluster.pin()
         timeline = cluster.directory / "timeline.jsonl"
         traffic = cluster.command(
-            cluster.others,
+            cluster.all_cores,
             *("bench", "--cluster", cluster.directory, "--reuse", *TRAFFIC),
             *("--warm-up", "0s", "--timeline", timeline),
             *("--duration", f"{options.before + options.after}s"),
