@@ -17,8 +17,8 @@ public final class WarmUp {
     /** These run while the node joins and catches up. Real searches then do the rest, but a replica sees no real write. */
     private static final int ROUNDS_WITH_SEARCHES = 6;
 
-    /** It keeps the later rounds to about a tenth of a core. */
-    private static final Duration PAUSE = Duration.ofMillis(400);
+    /** Each later round is followed by a rest this many times as long, so that a busy node rehearses slowly. */
+    private static final int REST_FACTOR = 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -45,9 +45,10 @@ public final class WarmUp {
     private void rehearse(Path folder, int rounds) throws IOException, InterruptedException {
         try (Rehearsal rehearsal = new Rehearsal(folder)) {
             for (int round = 1; round <= rounds; round++) {
+                long startNanos = System.nanoTime();
                 rehearsal.write();
                 if (round <= ROUNDS_WITH_SEARCHES) rehearsal.search();
-                else Thread.sleep(PAUSE);
+                else Thread.sleep(Duration.ofNanos(REST_FACTOR * (System.nanoTime() - startNanos)));
                 if (round == OPENING_ROUNDS) opened.complete(true);
             }
         }

@@ -76,10 +76,11 @@ final class Group {
      * Keeps the writer unless it is unfit, or another member already serves more of the shards than it even holds. So the
      * shards go together to the node that can take them soonest, and a returning node does not take them back.
      */
-    void electWriter() {
+    void electWriter(long nowMillis) {
         NodeState best = members.stream()
                 .filter(NodeState::isFit)
                 .min(Comparator.comparingInt((NodeState node) -> -servedBy(node))
+                        .thenComparing(node -> nowMillis < node.coldUntilMillis)
                         .thenComparing(node -> node.controller)
                         .thenComparingInt(node -> -count(shards, node::stores))
                         .thenComparing(node -> node.name))

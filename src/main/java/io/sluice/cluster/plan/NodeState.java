@@ -28,6 +28,9 @@ final class NodeState {
 
     boolean controller;
 
+    /** A node that has just returned has usually restarted, and its code is slow until it is compiled. */
+    long coldUntilMillis = Long.MIN_VALUE;
+
     @Nullable
     Group group;
 

@@ -36,6 +36,7 @@ public final class Planner {
     private static final long JOIN_WAIT_MILLIS = 3_000;
 
     private static final long REGROUP_EVERY_MILLIS = 5_000;
+    private static final long COLD_MILLIS = 30_000;
 
     private final String controller;
     private final long epoch;
@@ -112,8 +113,10 @@ public final class Planner {
 
     /** A node has joined or returned. If it has restarted, call {@link #onGone} first. */
     public void onAlive(Registration registration, long nowMillis) {
-        if (!state.nodes.containsKey(registration.name())) lastJoinMillis = nowMillis;
+        boolean known = state.nodes.containsKey(registration.name());
+        if (!known) lastJoinMillis = nowMillis;
         NodeState node = state.nodes.computeIfAbsent(registration.name(), NodeState::new);
+        if (known && !node.alive) node.coldUntilMillis = nowMillis + COLD_MILLIS;
         if (node.group == null || !node.zone.equals(registration.zone())) regroupSoon();
         node.zone = registration.zone();
         node.httpUrl = registration.httpUrl();
@@ -243,7 +246,7 @@ public final class Planner {
         if (placed) state.groups.seat(nodes);
         else state.groups.seatAfresh(nodes, state.shards.keySet());
         Collection<Group> groups = state.groups.all();
-        groups.stream().filter(group -> group.stale).forEach(Group::electWriter);
+        groups.stream().filter(group -> group.stale).forEach(group -> group.electWriter(nowMillis));
         state.shards.values().stream().filter(shard -> shard.home == null).forEach(shard -> Homes.house(shard, groups));
         Homes.balance(groups);
     }
@@ -261,7 +264,7 @@ public final class Planner {
         for (Group group : state.groups.all()) {
             if (!group.stale) continue;
             group.stale = false;
-            group.electWriter();
+            group.electWriter(nowMillis);
             group.members.forEach(node -> touchedNodes.add(node.name));
             Goals.update(group, state.nodes.values());
             state.unsettled.addAll(group.shards);

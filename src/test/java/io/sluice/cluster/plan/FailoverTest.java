@@ -9,6 +9,7 @@ import io.sluice.common.ShardId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +41,26 @@ class FailoverTest {
         assertThat(sized.primariesOn(successor)).isEqualTo(lost);
         assertThat(sized.copiesOn(dead)).containsAll(lost);
         assertThat(sized.bucket.downloads).isEqualTo(downloads);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, false", "60, true"})
+    void aNodeThatHasJustRestartedIsTheLastChoiceAsWriter(int secondsAgo, boolean chosen) {
+        var sized = new PlannedCluster(4, 0).index("a", 4, 3);
+        String writer = sized.writers().iterator().next();
+        String nextInLine = Stream.of(name(1), name(2), name(3))
+                .filter(node -> !node.equals(writer))
+                .findFirst()
+                .orElseThrow();
+        sized.kill(nextInLine);
+        sized.step();
+        sized.start(nextInLine);
+        sized.run(Duration.ofSeconds(secondsAgo));
+        sized.assertHealthy();
+        sized.terminate(writer);
+        sized.run(Duration.ofSeconds(5));
+        assertThat(sized.writers()).hasSize(1).doesNotContain(writer);
+        assertThat(sized.writers().contains(nextInLine)).isEqualTo(chosen);
     }
 
     @Test
