@@ -48,10 +48,11 @@ public final class RestServer implements AutoCloseable {
      * @param port 0 for any free one
      * @param security null for plain HTTP with no passwords
      * @param bodyBudgetBytes how much of the heap request bodies may take at once
+     * @param linger how long an idle connection outlasts the port
      */
-    public record Options(String host, int port, @Nullable Security security, long bodyBudgetBytes) {
+    public record Options(String host, int port, @Nullable Security security, long bodyBudgetBytes, Duration linger) {
         public Options(String host, int port, @Nullable Security security) {
-            this(host, port, security, BodyBudget.DEFAULT_LIMIT_BYTES);
+            this(host, port, security, BodyBudget.DEFAULT_LIMIT_BYTES, Duration.ofSeconds(2));
         }
     }
 
@@ -65,9 +66,12 @@ public final class RestServer implements AutoCloseable {
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
     private final Exchange.Services services;
     private final BooleanSupplier ready;
+    private final Duration linger;
+    private volatile boolean closing;
 
     private RestServer(Options options, List<Route> routes, PrometheusMeterRegistry registry, BooleanSupplier ready) {
         this.ready = ready;
+        this.linger = options.linger();
         Route metrics = Route.named("metrics", Role.READ)
                 .on("GET", "/_metrics")
                 .to(_ -> CompletableFuture.supplyAsync(() -> scrape(registry), workers));
@@ -133,6 +137,7 @@ public final class RestServer implements AutoCloseable {
         LoopBacklog backlog = new LoopBacklog(task -> context.runOnContext(_ -> task.run()), System::nanoTime);
         return context.owner()
                 .createHttpServer(options)
+                .connectionHandler(connection -> Lingering.addTo(connection, linger))
                 .requestHandler(request -> handle(context, backlog, request))
                 .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure))
                 .listen(address)
@@ -140,6 +145,7 @@ public final class RestServer implements AutoCloseable {
     }
 
     private void handle(Context context, LoopBacklog backlog, HttpServerRequest request) {
+        if (closing) request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         if (!"/_ready".equals(request.path())) {
             new Exchange(services, context, backlog, request).start();
             return;
@@ -163,9 +169,10 @@ public final class RestServer implements AutoCloseable {
         return listeners.getFirst().actualPort();
     }
 
-    /** Takes no new connections, and gives the requests under way a few seconds to finish. */
+    /** Takes no new connections, and gives the requests under way, or about to arrive, a few seconds to finish. */
     @Override
     public void close() {
+        closing = true;
         Future.join(listeners.stream()
                         .map(listener -> listener.shutdown(SHUTDOWN_GRACE))
                         .toList())

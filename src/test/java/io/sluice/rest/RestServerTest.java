@@ -17,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -25,6 +26,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -70,7 +72,7 @@ class RestServerTest {
                 Route.named("hold_read", Role.READ).on("GET", "/_hold").to(_ -> hold()));
         server = RestServer.start(
                 vertx,
-                new RestServer.Options("127.0.0.1", 0, null, BUDGET_BYTES),
+                new RestServer.Options("127.0.0.1", 0, null, BUDGET_BYTES, Duration.ZERO),
                 routes,
                 Metrics.newRegistry(),
                 READY::get);
@@ -92,6 +94,36 @@ class RestServerTest {
         CompletableFuture<RestResponse> answer = new CompletableFuture<>();
         HELD.add(answer);
         return answer;
+    }
+
+    @Test
+    void aServerThatHasStoppedListeningStillAnswersOnAnIdleConnection() throws Exception {
+        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET_BYTES, Duration.ofMinutes(1));
+        RestServer stopping = RestServer.start(vertx, options, List.of(), Metrics.newRegistry(), () -> true);
+        int port = stopping.port();
+        Thread closer = Thread.ofPlatform().unstarted(stopping::close);
+        try (Socket idle = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            assertThat(askIfReady(idle)).doesNotContainIgnoringCase("connection: close");
+            closer.start();
+            while (accepts(port)) Thread.sleep(20);
+            assertThat(askIfReady(idle)).startsWith("HTTP/1.1 200").containsIgnoringCase("connection: close");
+        }
+        closer.join();
+    }
+
+    private static String askIfReady(Socket socket) throws IOException {
+        socket.getOutputStream().write("GET /_ready HTTP/1.1\r\nHost: here\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+        StringBuilder answer = new StringBuilder();
+        for (int next; (next = socket.getInputStream().read()) >= 0 && next != '}'; ) answer.append((char) next);
+        return answer.toString();
+    }
+
+    private static boolean accepts(int port) {
+        try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return true;
+        } catch (IOException refused) {
+            return false;
+        }
     }
 
     @Test
