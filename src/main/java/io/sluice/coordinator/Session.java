@@ -184,8 +184,7 @@ final class Session implements AutoCloseable {
         if (client.checkExists().forPath(ELECTION) != null) {
             places.addAll(client.getChildren().forPath(ELECTION));
         }
-        // In the election's order, which the sequence number at the end of each name gives: a dead leader is found at
-        // once.
+        // Each name ends in its place in the election. In that order, a dead leader is found at once.
         places.sort(Comparator.comparing(place -> place.substring(place.lastIndexOf('-'))));
         for (String place : places) {
             if (removeIfOwned(session, ELECTION + "/" + place)) break;

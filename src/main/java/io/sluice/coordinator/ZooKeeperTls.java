@@ -14,8 +14,7 @@ final class ZooKeeperTls {
                 prefix + "trustStore.location", security.authorityFile().toString(),
                 prefix + "trustStore.type", "PEM",
                 prefix + "clientAuth", "need",
-                // The authority has signed one certificate, which every process shows, so a host name would add
-                // nothing.
+                // Every process shows the same certificate, so a host name would add nothing.
                 prefix + "hostnameVerification", "false");
     }
 }

@@ -52,8 +52,7 @@ record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits lim
                 old,
                 "nothing published until " + next);
 
-        // Otherwise publishing old states over and over would satisfy the rule above. The first may be on its way
-        // already.
+        // Republishing old states must not satisfy the rule above. The first may already be on its way.
         long second = timeline.firstPublicationAfter(timeline.firstPublicationAfter(call.end() + limits.clocks()));
         verdict.check(
                 Rule.PUBLISHED_IN_TURN,
