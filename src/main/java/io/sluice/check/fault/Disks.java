@@ -46,9 +46,11 @@ final class Disks {
         Files.move(aside, old(stopped));
     }
 
-    /** Corrupts, truncates or deletes a few files, and says which. */
+    /** Corrupts, truncates or deletes a few files, and says which. A node never reads its old scratch files. */
     static List<String> damage(Member stopped, RandomGenerator random) throws IOException {
-        List<Path> files = files(Path.of(stopped.dataDir()));
+        Path disk = Path.of(stopped.dataDir());
+        List<Path> files = files(disk);
+        files.removeIf(file -> file.startsWith(disk.resolve("scratch")));
         Collections.shuffle(files, random);
         List<String> done = new ArrayList<>();
         for (Path path : files.subList(0, Math.min(files.size(), MOST_DAMAGED_FILES))) {
