@@ -25,6 +25,7 @@ import java.time.Duration;
 record SearchLane(
         Client client, Topology topology, String index, Marketplace market, AnswerCheck check, boolean toReplica) {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final long SLOW_NANOS = Duration.ofMillis(50).toNanos();
 
     Future<?> send(Search search, long dueNanos, Meter meter) {
         meter.count(Count.SEARCHES_SENT, dueNanos, 1);
@@ -34,7 +35,12 @@ record SearchLane(
         String routing = search.scope() == Search.Scope.CATALOG ? "" : "?routing=" + search.routing();
         String path = "/" + index + "/_search" + routing + (replica == null ? "" : "&preference=_local");
         return client.send(replica, new Request("POST", path, search.body(), TIMEOUT, true))
-                .andThen(reply -> answered(search, reply.result(), dueNanos, meter));
+                .andThen(reply -> {
+                    // Tells one slow node from a slow generator, which delays the searches of all alike.
+                    if (replica != null && System.nanoTime() - dueNanos > SLOW_NANOS)
+                        meter.count("slow." + replica, dueNanos, 1);
+                    answered(search, reply.result(), dueNanos, meter);
+                });
     }
 
     private void answered(Search search, Reply reply, long dueNanos, Meter meter) {
