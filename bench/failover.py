@@ -174,6 +174,7 @@ def inject(fault, cluster, writer, successor, other):
         for node in successor, writer, other:
             cluster.restart(node, signal.SIGTERM)
             cluster.await_green(node)
+            time.sleep(cluster.options.rest)
 
 
 def report(timeline, step):
@@ -221,6 +222,7 @@ def main():
     parser.add_argument("--before", type=int, default=45, help="seconds of traffic")
     parser.add_argument("--after", type=int, default=20, help="seconds of traffic")
     parser.add_argument("--step", type=int, default=5, help="seconds in a printed line")
+    parser.add_argument("--rest", type=int, default=0, help="seconds between restarts")
     parser.add_argument("--java-opts", default="", help="for the nodes")
     options = parser.parse_args()
     cluster = Cluster(options)
