@@ -38,7 +38,7 @@ class FolderDirectory extends BaseDirectory {
     @Override
     public IndexInput openInput(String name, IOContext context) throws IOException {
         boolean preload = pageIn && name.endsWith(SegmentFiles.DATA);
-        return folder.openInput(name, preload ? context.withHints(PreloadHint.INSTANCE) : context);
+        return folder.openForSearches(name, preload ? context.withHints(PreloadHint.INSTANCE) : context);
     }
 
     @Override

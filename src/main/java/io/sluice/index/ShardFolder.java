@@ -41,6 +41,7 @@ final class ShardFolder {
     private final Path path;
     private final IndexResources resources;
     private final MMapDirectory mapped;
+    private final MMapDirectory mappedForSearches;
     private final Map<String, WholeFile> whole = new ConcurrentHashMap<>();
     /** On disk but not known to be whole: being written, partly downloaded, or left by an earlier process. */
     private final Set<String> unproven = new HashSet<>();
@@ -55,6 +56,10 @@ final class ShardFolder {
         this.mapped = new MMapDirectory(path, NoLockFactory.INSTANCE);
         mapped.setPreload(MMapDirectory.PRELOAD_HINT);
         mapped.setGroupingFunction(this::mappingGroup);
+        this.mappedForSearches = new MMapDirectory(path, NoLockFactory.INSTANCE);
+        mappedForSearches.setPreload(MMapDirectory.PRELOAD_HINT);
+        mappedForSearches.setGroupingFunction(MMapDirectory.NO_GROUPING);
+        mappedForSearches.setReadAdvice(MMapDirectory.ADVISE_BY_CONTEXT);
         Set<String> names = Set.of(mapped.listAll());
         for (String name : names) {
             if (!name.endsWith(FileStamp.RECORD_SUFFIX) && !name.endsWith(StripeProgress.RECORD_SUFFIX))
@@ -116,6 +121,14 @@ final class ShardFolder {
     IndexInput openInput(String name, IOContext context) throws IOException {
         require(name);
         return mapped.openInput(name, context);
+    }
+
+    /**
+     * For a reader that never merges. A hit that is not in memory then costs its own pages, where the kernel would read megabytes
+     * around it and push out as much.
+     */
+    IndexInput openForSearches(String name, IOContext context) throws IOException {
+        return (require(name).file.length() > GROUPED_FILE_BYTES ? mappedForSearches : mapped).openInput(name, context);
     }
 
     /** Opens a file that the caller has pinned, to write it or to go on writing it. */

@@ -74,7 +74,7 @@ final class WriterDirectory extends FolderDirectory {
     @Override
     public IndexInput openInput(String name, IOContext context) throws IOException {
         byte[] content = inMemory.get(name);
-        if (content == null) return super.openInput(name, context);
+        if (content == null) return folder.openInput(name, context);
         ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
         return new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(buffer)), name);
     }
