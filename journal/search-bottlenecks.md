@@ -67,24 +67,66 @@ One node on five cores, with a 4 GB heap, 40 s after a restart. Each figure is t
 Before step 2, and with the cores contended, G1's pauses were 46 to 117 ms. At 20,000/s ZGC answered only 6,300 and G1 10,600. The generator was
 saturated in both runs, and ZGC's own threads took 9% of the node, so that is not explained.
 
+## 6. A shard larger than memory
+
+With 1 GB left for a shard of 1.5 GB, a replica read 48 GB in 30 s and refused 88% of 2,000 searches/s. With 400 MB it refused 98%. Lucene 10.6 gives
+the kernel no advice unless asked to, and this disk's read-ahead is 8 MB. So each hit that was not in memory read 8 MB and pushed out as much.
+
+Readers that only search now map stored fields with `MADV_RANDOM`. The same step read 0.6 GB and refused nothing. A writer's readers keep the
+read-ahead, since they also merge, and so do postings and doc values, which a wide search scans. Those may be what is still read with 400 MB left.
+
+Lucene's `prefetch` would also read only a hit's pages. It was not tried, because it stops checking while most pages are in memory, and each miss
+then costs the 8 MB again.
+
+## 7. One thread for a whole catalog's facets
+
+A node prefers its own copies and the nodes that it already calls, so on five nodes one or two threads aggregated all 16 shards. The whole-catalog p99 was
+87 to 99 ms even with most cores idle, and 108 to 122 ms below the limit, against a target of 150. A search with aggregations now gives a node six shards
+before it turns to another. Other searches stay together, since their one collector skips more with each shard.
+
+## 8. A timer that never slept
+
+The 5 ms sweep over calls was the busiest thread of an idle node, at 1.2% of a core and 400 wake-ups a second, half of them because two threads shared
+its queue. It now has one thread, and runs only while a call is under way.
+
 ## Cold nodes
 
 A node does not ramp by the clock. When its queue is over 10 ms long it passes searches to a replica that has lately answered in half that
 time. The old rule compared costs that counted every call under way, so any backlog made the local copy look worst, even when all nodes were
-equally behind, and it did not apply to `_local`. The new rule has a unit test, and has not been timed on a restart.
+equally behind, and it did not apply to `_local`.
 
-## What did not help, and what is left
+## A paused node
 
+We expected the long tails of a pause to be in how nodes choose copies. They were not. With one of three replicas paused for 15 s and searches sent to
+the other nodes, all were answered, and the slowest routed one took 60 ms. Waking it showed in no second's figures. With searches sent straight to every
+replica, 1,068 were lost. That is the paused node's share of the 2.1 s that the generator took to stop using it. Some that had waited in the generator's
+own pool were answered when the node woke, 20 s late. No node can help a request that it never sees, so `bench/compare` has a trial for each case.
+
+## What did not help
+
+- **A cache of term look-ups for each segment.** Look-ups are a tenth of a replica's CPU, about 10 µs for each segment and search. We kept each term's
+  state and statistics for each segment, in one slot for each term and shard, and handed them to Lucene's `TermQuery`. Listing and scoring were 46% of the
+  search threads' time before and 46% after, with six segments a shard and 170 to 220 searches/s on each copy. Most look-ups still went to the dictionary: a
+  term's next search usually finds new segments, or is its first. The cache was removed.
+- **Scheduler settings.** At 60% of four cores, search threads waited 0.8 s for a core for each second that they ran. We switched settings every 3 s within
+  one run. The median of the seconds' routed p99s was 14 ms as shipped, 9 with 0.3 ms time slices, 8 without the lower priority, 12 with both, and 22 with 0.1 ms
+  slices and a still lower priority for wide searches. That has no order that we could trust, and the lower priority is what protects replication.
+- **A lower priority for large merges** was not tried. A thread inherits its maker's priority and cannot raise it again, and a merge's thread can start
+  threads that publish checkpoints.
+- Safepoints were not the tail: the longest of 11 was 4.6 ms, and the rest were under 1 ms.
 - Huge pages did not shorten G1's pauses enough to matter, and ZGC can use them only where the kernel gives them to shared memory.
-- Looking words up in every segment for BM25's statistics is now the largest part of a search, at 9% of the node's CPU and a fifth
-  of its garbage. A cache for each segment was reasoned away and not tried: most segments are small and live for seconds, and a copy sees most
-  words less than once a second. Fewer small segments would help more, at a cost to the writer.
 - Searching on the network thread would save two hand-offs. It was not tried, since one page fault would then stall every connection of that thread.
-- A node with five cores needs about 30 s of traffic to compile all this, and minutes if the cores are shared. Nothing warms the search path before the first request.
 
-## The comparison's first steps were badly chosen
+## What is left
 
-We guessed that OpenSearch would carry about 3,500 searches/s on 12 cores and Sluice 24,000, and started there. Both guesses were about three times too high.
-Updates alone took 7 to 8 of OpenSearch's cores, each overloaded step took a minute to drain, and its steps ran out before they came down to its limit.
-Start it near 500/s and climb. Sluice answered 15,000/s with its cores full but kept its tails only to about 9,000/s. Why they grow at 70 to 80% of
-the cores has not been profiled; five JVMs compete for them, and one node holds a third of the replicas.
+The profile is flat. Of a replica's CPU, listing and scoring matches take 23%, network threads 29% (a seventh of it parsing), fetching hits 7%, compiling
+queries 5%, and whole-catalog searches on six shards 5%. A search allocates about 120 KB, and no one place makes over 6% of that.
+
+## Finding OpenSearch's limit
+
+The first comparison never found it. We guessed 3,500 searches/s, each overloaded step took a minute to drain, and the steps ran out on the way down. It was
+also unfair: OpenSearch had 100 s of warm-up, and answered the markers' polls, which at its freshness can outnumber the searches. It now gets five minutes, no
+markers while its limit is sought, and a low first step.
+
+We had also blamed searches for freshness p99s of 1.27 to 1.39 s below Sluice's limit. Those were the largest of 60 markers. With 300 markers and no searches
+at all, the p99 is 1.21 to 1.25 s and the largest 1.28 to 1.30 s.

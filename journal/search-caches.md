@@ -17,7 +17,8 @@ and not the key. In the key, they would make a popular search look new to Caffei
 entries behind. A request that reads `now` is never kept.
 
 Each segment's best hits are not kept. BM25's statistics change with every checkpoint, so an old segment's scores and even their
-order change too. For sorts by field it would be sound, with spare hits to cover deletes. It has not been tried.
+order change too. For sorts by field it would be sound, with spare hits to cover deletes. It has not been tried. Keeping each
+segment's term look-ups was, and gained nothing.
 
 Terms are counted by each segment's own ordinals, straight into one map for the node. Shard-wide ordinals would have to be rebuilt
 every second.
