@@ -13,7 +13,7 @@ public enum Priority {
     RECOVERY(24),
     MERGE(8),
     /** A merged segment of more than one part. It is in no hurry, and each stream takes its part of the link from packs. */
-    LARGE_MERGE(4),
+    LARGE_MERGE(3),
     CLEANUP(8);
 
     /** How many of its requests may be under way on a node. */

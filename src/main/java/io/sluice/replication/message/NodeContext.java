@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What every part of replication needs from its node.
  *
  * @param cleanupGraceMillis how long an object stays after its last use. Other cleanup periods are multiples of it.
- * @param packBytes how large a pack may grow, which also sets what is too large to ride in one
+ * @param packBytes the largest merged segment that rides in a pack, which also sets how large a pack may grow
  * @param statusChanged asks for the node's status to be sent to the controller soon
  */
 public record NodeContext(
@@ -26,8 +26,13 @@ public record NodeContext(
         long packBytes,
         Runnable statusChanged) {
 
-    /** One request moves this much in about 45 ms. More is quicker as several packs side by side. */
+    /** One request moves this much in about 45 ms. */
     public static final long PACK_BYTES = 4L << 20;
+
+    /** More is quicker as several packs side by side, but each costs a request of the writer and of every follower. */
+    public long fullPackBytes() {
+        return 2 * packBytes;
+    }
 
     public String name() {
         return cluster.localNode();

@@ -100,7 +100,7 @@ final class Checkpoints {
     /** Stores the snapshot's new files at once if they are too large for a pack, where they would delay others. */
     void storeLargeFiles(Snapshot snapshot) {
         List<IndexFile> fresh = places.unplaced(snapshot.files());
-        if (IndexFile.totalLength(fresh) <= 2 * node.packBytes()) return;
+        if (IndexFile.totalLength(fresh) <= node.fullPackBytes()) return;
         places.add(objects.store(Priority.URGENT, bundle -> bundle.addFiles(storage, fresh)), node.now());
     }
 

@@ -94,7 +94,7 @@ final class Packer {
         for (Tenure tenure : writer.tenures()) {
             Snapshot snapshot = ready.get(tenure);
             if (snapshot == null) continue;
-            if (packs.isEmpty() || packs.getLast().length() >= node.packBytes())
+            if (packs.isEmpty() || packs.getLast().length() >= node.fullPackBytes())
                 packs.add(new Bundle(Keys.pack(writer.id(), nextPack++)));
             written.put(tenure, tenure.checkpoints().writeInto(packs.getLast(), snapshot));
         }

@@ -22,6 +22,15 @@ final class GrowthTest {
     }
 
     @Test
+    void requestsKeepToFiveANodeWithSixteenShardsOnAWriter() {
+        Growth growth = started(Shape.standard(4, 16));
+        growth.run(120);
+        Step steady = growth.run(120);
+        assertThat(steady.requests()).isBetween(4.0 * 4, 5.0 * 4);
+        assertThat(steady.freshnessMillis()).isBetween(1_000L, 1_250L);
+    }
+
+    @Test
     void aWaveOfLargeMergesLeavesReplicasFreshOnALinkOfOneGigabit() {
         assertHeld(started(new Shape(GROUP.nodes(), GROUP.shards(), GROUP.updates(), GROUP.cap(), 1))
                 .mergeWave());
