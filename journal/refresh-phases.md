@@ -25,3 +25,7 @@ Phases alone would have queued behind each other, since one fiber stored a round
 - Cleanup may not pass the first pack that is still being uploaded, though a later one may be published already.
 - A head can now be written while a checkpoint's pack is on its way. A merge used to leave the pending list when its checkpoint was put into a pack, so such a head would have named it neither as pending nor in a checkpoint, and replicas would have deleted what they had just fetched. It now leaves the list when the pack is stored.
 - Eight heads a second each woke the fibers of 100 copies. An entry that a copy has seen before now wakes nobody.
+
+## The size of a pack
+
+In the simulated cluster of 1,000 nodes a writer has 16 shards, and 4 MB packs cost 5.85 requests/s a node against a target of 5. Packs of 8 MB gave 4.90. But with them the real writer of 100 shards had five phases and a freshness p99 of 1.38 s, where it had had 1.15 s (G1, one run each). The first cluster is short of requests and the second is not, so the size now follows the writer's share of the cap.

@@ -26,6 +26,9 @@ final class Packer {
     /** Shards that are due at one instant begin to flush within about this long. */
     private static final long WAKING_MILLIS = 40;
 
+    /** With this many requests a second to spend, a writer sends packs half full, which arrive some 90 ms sooner. */
+    private static final double AMPLE_SHARE = 100;
+
     private final NodeContext node;
     private final Writer writer;
     private final Requests requests;
@@ -88,18 +91,19 @@ final class Packer {
 
     private void startBatch() {
         long firstPack = nextPack;
+        long packBytes = node.bucket().budget().share() < AMPLE_SHARE ? node.fullPackBytes() : node.packBytes();
         List<Bundle> packs = new ArrayList<>();
         Map<Tenure, Checkpoints.Staged> written = new LinkedHashMap<>();
         // In the order of shards, so that a node that follows only some of them tends to find those together.
         for (Tenure tenure : writer.tenures()) {
             Snapshot snapshot = ready.get(tenure);
             if (snapshot == null) continue;
-            if (packs.isEmpty() || packs.getLast().length() >= node.fullPackBytes())
+            if (packs.isEmpty() || packs.getLast().length() >= packBytes)
                 packs.add(new Bundle(Keys.pack(writer.id(), nextPack++)));
             written.put(tenure, tenure.checkpoints().writeInto(packs.getLast(), snapshot));
         }
         ready.clear();
-        phases.onPacked(packs.stream().mapToLong(Bundle::length).sum(), node.now());
+        phases.onPacked(packs.stream().mapToDouble(Bundle::length).sum() / packBytes, node.now());
         uploading.add(firstPack);
         writer.startFiber(() -> {
             node.fibers()

@@ -12,23 +12,23 @@ final class RefreshPhases {
     private static final long MEASURED_MILLIS = 5_000;
 
     private final long origin;
-    private final long packBytes;
+
     private long measuredSince;
-    private long bytes;
+    private double packs;
     private int count = 1;
 
-    RefreshPhases(long now, long packBytes) {
+    RefreshPhases(long now) {
         this.origin = now;
         this.measuredSince = now;
-        this.packBytes = packBytes;
     }
 
-    void onPacked(long packed, long now) {
-        bytes += packed;
+    /** @param filled how many packs the bytes would fill */
+    void onPacked(double filled, long now) {
+        packs += filled;
         if (now - measuredSince < MEASURED_MILLIS) return;
-        count = Math.clamp(bytes * 1_000 / (now - measuredSince) / packBytes, 1, MAX_PER_SECOND);
+        count = Math.clamp((long) (packs * 1_000 / (now - measuredSince)), 1, MAX_PER_SECOND);
         measuredSince = now;
-        bytes = 0;
+        packs = 0;
     }
 
     /** How many phases a second has. */

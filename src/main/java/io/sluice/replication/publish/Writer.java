@@ -55,7 +55,7 @@ public final class Writer {
     private Writer(NodeContext node, Stored<Head> head, Listener listener) {
         this.node = node;
         this.id = head.value().writer();
-        this.phases = new RefreshPhases(node.now(), node.fullPackBytes());
+        this.phases = new RefreshPhases(node.now());
         Requests requests = node.bucket().requests(Priority.URGENT, this::running);
         this.log = new WriterLog(node, id, requests, () -> onSealed("log"));
         this.hints = new Hints(node, this, listener);

@@ -7,27 +7,25 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RefreshPhasesTest {
-    private static final long PACK = 4 << 20;
-
-    private final RefreshPhases phases = new RefreshPhases(0, PACK);
+    private final RefreshPhases phases = new RefreshPhases(0);
 
     @Test
     void shardsThatFillLessThanTwoPacksRefreshTogether() {
-        packEachSecond(PACK * 3 / 2, 1, 20);
+        packEachSecond(1.5, 1, 20);
         assertThat(instants(1_000, 100)).containsExactly(21_000L);
     }
 
     @Test
     void aBusyWriterHasAPhaseForEachPackAndGivesThemUpWhenItCalmsDown() {
-        packEachSecond(4 * PACK, 1, 10);
+        packEachSecond(4, 1, 10);
         assertThat(instants(1_000, 100)).containsExactly(21_000L, 20_250L, 20_500L, 20_750L);
-        packEachSecond(PACK / 10, 11, 20);
+        packEachSecond(0.1, 11, 20);
         assertThat(instants(1_000, 100)).hasSize(1);
     }
 
     @Test
     void aShortIntervalHasFewerPhasesSoThatHeadsStayAsRare() {
-        packEachSecond(100 * PACK, 1, 20);
+        packEachSecond(100, 1, 20);
         assertThat(instants(1_000, 100)).hasSize(8);
         assertThat(instants(250, 100)).hasSize(2);
         assertThat(instants(10_000, 100)).hasSize(8);
@@ -35,15 +33,15 @@ class RefreshPhasesTest {
 
     @Test
     void noRefreshIsMoreThanAnIntervalAfterTheLast() {
-        packEachSecond(3 * PACK, 1, 20);
+        packEachSecond(3, 1, 20);
         for (long last = 0; last < 2_000; last++) {
             for (int position = 0; position < 7; position++)
                 assertThat(phases.nextAfter(last, 1_000, position, 7) - last).isBetween(1L, 1_000L);
         }
     }
 
-    private void packEachSecond(long bytes, int first, int last) {
-        for (int second = first; second <= last; second++) phases.onPacked(bytes, second * 1_000L);
+    private void packEachSecond(double packs, int first, int last) {
+        for (int second = first; second <= last; second++) phases.onPacked(packs, second * 1_000L);
     }
 
     private List<Long> instants(long interval, int shards) {
