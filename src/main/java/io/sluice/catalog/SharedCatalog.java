@@ -10,29 +10,35 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** The catalog for the rest of a node: callable from any thread, with each change pushed to the other nodes. */
 public final class SharedCatalog implements CatalogService {
     private static final Transport.Action CHANGED = new Transport.Action("catalog.changed", Transport.Lane.CONTROL);
 
+    /** An absent node is usually down and refuses at once. One that is silent must not hold up every change for long. */
+    private static final long ABSENT_PATIENCE_MILLIS = 500;
+
+    /** The members to tell of a change. An absent one may be starting or stopping, and answering requests meanwhile. */
+    public record Audience(List<String> live, List<String> absent) {}
+
     private final Fibers fibers;
     private final BucketCatalog stored;
     private final Transport transport;
-    private final Supplier<Stream<String>> liveNodes;
+    private final Supplier<Audience> audience;
     private final Consumer<List<ShardId>> retirement;
+    private volatile boolean joined;
 
     /** {@code retirement} runs on a fiber, and returns once the shards can take no more writes. */
     public SharedCatalog(
             Fibers fibers,
             BucketCatalog stored,
             Transport transport,
-            Supplier<Stream<String>> liveNodes,
+            Supplier<Audience> audience,
             Consumer<List<ShardId>> retirement) {
         this.fibers = fibers;
         this.stored = stored;
         this.transport = transport;
-        this.liveNodes = liveNodes;
+        this.audience = audience;
         this.retirement = retirement;
         transport.register(
                 CHANGED,
@@ -47,9 +53,16 @@ public final class SharedCatalog implements CatalogService {
         return stored.current();
     }
 
+    /** Until this node is a member it is told of no change, so what it read a moment ago proves nothing. */
     @Override
     public Freshness freshness() {
-        return stored.freshness();
+        Freshness read = stored.freshness();
+        return () -> joined ? read.ageMillis() : Long.MAX_VALUE;
+    }
+
+    /** This node has become a live member, for the first time or again, and may have missed changes. */
+    public void onJoined() {
+        var _ = fibers.supply(stored::refresh).whenComplete((_, _) -> joined = true);
     }
 
     @Override
@@ -78,10 +91,12 @@ public final class SharedCatalog implements CatalogService {
 
     private Change apply(UnaryOperator<Catalog> change) {
         CatalogObject result = stored.update(change);
-        List<String> nodes = liveNodes.get().toList();
-        int confirmed = fibers.await(Broadcast.call(transport, nodes, CHANGED, result.encode()))
-                .size();
-        return new Change(result.catalog(), confirmed == nodes.size());
+        byte[] message = result.encode();
+        Audience nodes = audience.get();
+        var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
+        fibers.waitFor(Broadcast.call(transport, nodes.absent(), CHANGED, message), ABSENT_PATIENCE_MILLIS);
+        return new Change(
+                result.catalog(), fibers.await(live).size() == nodes.live().size());
     }
 
     /** What callers do next may take long, and must not hold up the protocol. */

@@ -11,7 +11,6 @@ import io.sluice.blob.Priority;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
 import io.sluice.catalog.BucketCatalog;
-import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.control.ClusterNode;
@@ -48,8 +47,10 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,11 +64,12 @@ final class Node {
     private final Vertx vertx = Vertxes.start();
     private final PrometheusMeterRegistry meters = Metrics.newRegistry();
     private final TcpTransport transport;
-    private final CatalogService catalog;
+    private final SharedCatalog catalog;
     private final ClusterNode cluster;
     private final Replication replication;
     private final RestServer server;
     private volatile boolean stopping;
+    private volatile boolean alive;
 
     Node(NodeCommand options) throws IOException {
         Security security = options.security.securityToListenOn(options.bind);
@@ -98,7 +100,7 @@ final class Node {
         AddressBook addresses = new AddressBook();
         transport = new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security);
         catalog = new SharedCatalog(
-                fibers, storedCatalog, transport, this::liveNodes, new Retirement(fibers, bucket)::retire);
+                fibers, storedCatalog, transport, this::audience, new Retirement(fibers, bucket)::retire);
         StatusBoard status = new StatusBoard(fibers, bucket, disk);
         cluster = new ClusterNode(
                 settings,
@@ -139,6 +141,7 @@ final class Node {
                 routes,
                 meters,
                 () -> !stopping && readiness.isReady());
+        cluster.onChange(this::onLayout);
         cluster.start();
         LOG.info("{} listens at {}", options.name, httpUrl);
     }
@@ -204,10 +207,18 @@ final class Node {
                 .toList();
     }
 
-    private Stream<String> liveNodes() {
-        return cluster.layout().nodes().values().stream()
-                .filter(Layout.Member::alive)
-                .map(Layout.Member::name);
+    private SharedCatalog.Audience audience() {
+        Layout layout = cluster.layout();
+        Map<Boolean, List<String>> byAlive =
+                layout.nodes().keySet().stream().collect(Collectors.partitioningBy(layout::isAlive));
+        return new SharedCatalog.Audience(
+                byAlive.getOrDefault(true, List.of()), byAlive.getOrDefault(false, List.of()));
+    }
+
+    private void onLayout(Layout layout) {
+        boolean wasAlive = alive;
+        alive = layout.isAlive(cluster.localNode());
+        if (alive && !wasAlive) catalog.onJoined();
     }
 
     private void onDamage(ShardId shard) {

@@ -9,8 +9,12 @@ import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
 import io.sluice.sim.World;
+import io.sluice.transport.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -22,6 +26,7 @@ final class BucketCatalogTest {
 
     private final SimBucket objects = new SimBucket();
     private final SimStore.Faults faults = new SimStore.Faults();
+    private final Map<String, Transport.Handler> handlers = new HashMap<>();
 
     @Test
     void racingChangesAreEachAppliedOnceThoughRepliesAreLostAndWritesLandLate() {
@@ -50,6 +55,54 @@ final class BucketCatalogTest {
                 .hasSize(NODES * CHANGES)
                 .doesNotHaveDuplicates();
         assertThat(stored.version()).isEqualTo(NODES * CHANGES);
+    }
+
+    @Test
+    void aNodeTrustsItsCatalogOnlyOnceItHasJoinedAndReadItAgain() {
+        World world = new World(1);
+        SharedCatalog running = share(world, "running", List.of());
+        SharedCatalog starting = share(world, "starting", List.of());
+        var _ = running.update(append(new ShardId("a", 0)));
+        world.runFor(1_000);
+        assertThat(starting.current().version()).isZero();
+        assertThat(starting.freshness().ageMillis()).isGreaterThan(CatalogService.MAX_AGE_MILLIS);
+
+        starting.onJoined();
+        world.runFor(1_000);
+        assertThat(starting.current().version()).isOne();
+        assertThat(starting.freshness().ageMillis()).isLessThanOrEqualTo(1_000);
+    }
+
+    @Test
+    void anAbsentNodeThatStillAnswersGetsAChangeAndASilentOneDoesNotHoldItUp() {
+        World world = new World(1);
+        SharedCatalog running = share(world, "running", List.of("stopping", "silent"));
+        SharedCatalog stopping = share(world, "stopping", List.of());
+        CompletableFuture<CatalogService.Change> change = running.update(append(new ShardId("a", 0)));
+        world.runFor(2_000);
+        assertThat(change).isCompletedWithValueMatching(CatalogService.Change::acknowledged);
+        assertThat(stopping.current().version()).isOne();
+    }
+
+    private SharedCatalog share(World world, String name, List<String> absent) {
+        SimFibers fibers = new SimFibers(world);
+        CompletableFuture<BucketCatalog> opening = fibers.supply(() -> open(world, fibers, objects));
+        world.runFor(1_000);
+        fibers.start(opening.join()::keepFresh);
+        Transport transport = new Transport() {
+            @Override
+            public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
+                Handler handler = handlers.get(node);
+                return handler == null ? new CompletableFuture<>() : handler.handle(name, request);
+            }
+
+            @Override
+            public void register(Action action, Handler handler) {
+                handlers.put(name, handler);
+            }
+        };
+        return new SharedCatalog(
+                fibers, opening.join(), transport, () -> new SharedCatalog.Audience(List.of(name), absent), _ -> {});
     }
 
     @Test

@@ -178,6 +178,9 @@ public final class FixedViews {
 
     private CompletableFuture<byte[]> callHome(String id, Kind kind, Transport.Action action, Encoder request) {
         String home = ViewId.parse(id, kind).home();
+        if (cluster.layout().epoch() == 0)
+            throw new SluiceException(
+                    503, "cluster_manager_not_discovered_exception", "this node has not joined the cluster yet");
         if (!cluster.layout().nodes().containsKey(home)) throw Task.Lease.missing(id);
         return transport.call(home, action, request.toBytes(), CALL_TIMEOUT);
     }
