@@ -6,6 +6,8 @@ Any placement is safe, but only one is affordable. A replica node pays about two
 that it follows, so the shards of one writer must share their replica nodes, and must still do so after failovers and
 rolling restarts. The controller also sits on the path of every failover, which has 2 s in all.
 
+How its work was kept from growing with the cluster is in [growth.md](growth.md).
+
 ## Groups are explicit
 
 A scoring allocator, which places each copy by weights, was considered and not built. Keeping shards together is a property
@@ -51,10 +53,3 @@ A session takes 4 s to expire, and says nothing while the coordinator is down. T
 milliseconds. Their weakness is that a controller which is paused or cut off sees everyone fail. So its clock skips its own
 pauses, a verdict needs answers from other nodes to probes sent after the failure, and without the election it acts only
 while it hears a majority. Two controllers would be safe, but they would take shards from each other in turn.
-
-## What still grows with the cluster
-
-Goals and steps are computed only for groups and shards that changed, and only changes are sent. Two things are still linear:
-copying the immutable layout, and recomputing the request shares. They are likely why a failover and return costs 17 ms of
-planning at 1,000 nodes and 4,000 shards, against 7 ms at 300 and 400; this was not profiled. At that price it did not seem
-worth a persistent map.
