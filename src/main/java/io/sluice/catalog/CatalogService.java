@@ -18,6 +18,11 @@ public interface CatalogService {
     /** How long ago {@link #current} was known to be the latest. */
     Freshness freshness();
 
+    /** Until a node has joined it is told of no change, so it must read the catalog for each request. */
+    default boolean hearsOfChanges() {
+        return true;
+    }
+
     /** Completes with a catalog that was the latest at some instant after this call. Concurrent calls share a read. */
     CompletableFuture<Catalog> refresh();
 

@@ -53,11 +53,14 @@ public final class SharedCatalog implements CatalogService {
         return stored.current();
     }
 
-    /** Until this node is a member it is told of no change, so what it read a moment ago proves nothing. */
     @Override
     public Freshness freshness() {
-        Freshness read = stored.freshness();
-        return () -> joined ? read.ageMillis() : Long.MAX_VALUE;
+        return stored.freshness();
+    }
+
+    @Override
+    public boolean hearsOfChanges() {
+        return joined;
     }
 
     /** This node has become a live member, for the first time or again, and may have missed changes. */

@@ -50,7 +50,7 @@ public final class IndexResolver {
     }
 
     private <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, long maxAgeMillis) {
-        if (catalogs.freshness().ageMillis() <= maxAgeMillis) {
+        if (catalogs.hearsOfChanges() && catalogs.freshness().ageMillis() <= maxAgeMillis) {
             try {
                 return CompletableFuture.completedFuture(question.apply(catalogs.current()));
             } catch (SluiceException e) {

@@ -65,11 +65,15 @@ final class BucketCatalogTest {
         var _ = running.update(append(new ShardId("a", 0)));
         world.runFor(1_000);
         assertThat(starting.current().version()).isZero();
-        assertThat(starting.freshness().ageMillis()).isGreaterThan(CatalogService.MAX_AGE_MILLIS);
+        assertThat(starting.hearsOfChanges()).isFalse();
+        assertThat(starting.freshness().ageMillis())
+                .as("a search that read the catalog itself may still be answered")
+                .isLessThan(CatalogService.MAX_AGE_MILLIS);
 
         starting.onJoined();
         world.runFor(1_000);
         assertThat(starting.current().version()).isOne();
+        assertThat(starting.hearsOfChanges()).isTrue();
         assertThat(starting.freshness().ageMillis()).isLessThanOrEqualTo(1_000);
     }
 
