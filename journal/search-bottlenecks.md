@@ -69,7 +69,7 @@ saturated in both runs, and ZGC's own threads took 9% of the node, so that is no
 
 ## 6. A shard larger than memory
 
-With 1 GB left for a shard of 1.5 GB, a replica read 48 GB in 30 s and refused 88% of 2,000 searches/s. With 400 MB it refused 98%. Lucene 10.6 gives
+With 1 GB left for a shard of 1.5 GB, a replica read 48 GB in 30 s and refused 88% of 2,000 searches/s. With 400 MB it refused 98%. Lucene gives
 the kernel no advice unless asked to, and this disk's read-ahead is 8 MB. So each hit that was not in memory read 8 MB and pushed out as much.
 
 Readers that only search now map stored fields with `MADV_RANDOM`. The same step read 0.6 GB and refused nothing. A writer's readers keep the
@@ -82,7 +82,8 @@ then costs the 8 MB again.
 
 A node prefers its own copies and the nodes that it already calls, so on five nodes one or two threads aggregated all 16 shards. The whole-catalog p99 was
 87 to 99 ms even with most cores idle, and 108 to 122 ms below the limit, against a target of 150. A search with aggregations now gives a node six shards
-before it turns to another. Other searches stay together, since their one collector skips more with each shard.
+before it turns to another. Other searches stay together, since their one collector skips more with each shard. Below the limit the p99 was then 72 to 113 ms,
+on another machine and at mostly lower rates, so the gain is not well measured.
 
 ## 8. A timer that never slept
 
@@ -130,3 +131,6 @@ markers while its limit is sought, and a low first step.
 
 We had also blamed searches for freshness p99s of 1.27 to 1.39 s below Sluice's limit. Those were the largest of 60 markers. With 300 markers and no searches
 at all, the p99 is 1.21 to 1.25 s and the largest 1.28 to 1.30 s.
+
+One flaw remains. To fit more steps in, we cut each trial's warm-up from 8 s to 4. A new generator is about half a second late at first and then sends its backlog
+at once, and first steps have had the worst tails since. The next comparison should give them 10 s or more.
