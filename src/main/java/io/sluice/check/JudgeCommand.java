@@ -1,7 +1,6 @@
 package io.sluice.check;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.check.history.Event;
 import io.sluice.check.history.HistoryFile;
 import io.sluice.check.judge.Judge;
 import io.sluice.check.judge.Limits;
@@ -10,7 +9,6 @@ import io.sluice.common.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -36,10 +34,7 @@ final class JudgeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<Event> events = HistoryFile.read(records);
-        // Interleaves the members of the store. The sort is stable, so all else stays in its order.
-        events.sort(Comparator.comparingLong(event -> event instanceof Event.Stored stored ? stored.time() : 0));
-        Verdict verdict = Judge.judge(events, Limits.of(tolerance, grace));
+        Verdict verdict = Judge.judge(HistoryFile.read(records), Limits.of(tolerance, grace));
         return report(verdict, Json.object().put("clock_tolerance_ms", tolerance.toMillis()));
     }
 

@@ -36,7 +36,8 @@ final class StoreJournalTest {
 
         read(put(body));
 
-        assertThat(events).containsExactly(new Event.Put(0, KEY), new Event.Manifest("abc.0", id, 41, List.of(KEY)));
+        assertThat(events)
+                .containsExactly(new Event.Put(0, KEY), new Event.Manifest("abc.0", id, KEY, 41, List.of(KEY)));
     }
 
     @Test

@@ -114,7 +114,7 @@ public sealed interface Event {
 
     record Delete(long time, String key, String client) implements Stored {}
 
-    record Entry(String shard, CheckpointId checkpoint, boolean released, List<String> copies) {}
+    record Entry(String shard, CheckpointId checkpoint, String manifestKey, boolean released, List<String> copies) {}
 
     record Head(long time, String key, String writer, long counter, boolean sealed, List<Entry> entries)
             implements Stored {}
@@ -127,5 +127,6 @@ public sealed interface Event {
             implements Stored {}
 
     /** A checkpoint, with every object that it uses, that of the manifest included. */
-    record Manifest(String shard, CheckpointId checkpoint, long maxSeqNo, List<String> keys) implements Event {}
+    record Manifest(String shard, CheckpointId checkpoint, String key, long maxSeqNo, List<String> keys)
+            implements Event {}
 }

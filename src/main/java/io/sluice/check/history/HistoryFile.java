@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Appends events to a file, from any thread. */
@@ -37,14 +38,23 @@ public final class HistoryFile implements Closeable {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
+    /** Interleaves the members of the store by time. Each file keeps its own order, even if its clock stepped back. */
     public static List<Event> read(List<Path> files) throws IOException {
-        List<Event> events = new ArrayList<>();
+        record Placed(long latest, Event event) {}
+        List<Placed> events = new ArrayList<>();
         for (Path file : files) {
             try (MappingIterator<Event> lines = MAPPER.readerFor(Event.class).readValues(file.toFile())) {
-                lines.readAll(events);
+                long latest = Long.MIN_VALUE;
+                for (Event event : lines.readAll()) {
+                    if (event instanceof Event.Stored stored) latest = Math.max(latest, stored.time());
+                    events.add(new Placed(latest, event));
+                }
             }
         }
-        return events;
+        return events.stream()
+                .sorted(Comparator.comparingLong(Placed::latest))
+                .map(Placed::event)
+                .toList();
     }
 
     public void add(Event event) {

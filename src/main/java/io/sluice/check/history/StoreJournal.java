@@ -135,7 +135,7 @@ public final class StoreJournal {
             Pointer pointer = pointer(in);
             boolean released = in.flag();
             var _ = in.flag(); // settled
-            entries.add(new Entry(shard, pointer.checkpoint(), released, in.strings()));
+            entries.add(new Entry(shard, pointer.checkpoint(), pointer.key(), released, in.strings()));
             var _ = in.strings(); // leaving
             var _ = in.list(StoreJournal::keysOfFiles); // merges to fetch ahead
             if (seen.add(pointer)) addManifest(pointer);
@@ -158,7 +158,7 @@ public final class StoreJournal {
         keys.add(key);
         var _ = in.bytes(); // reader state
         var _ = in.bytes(); // writer state
-        events.accept(new Event.Manifest(shard, checkpoint, in.number() - 1, List.copyOf(keys)));
+        events.accept(new Event.Manifest(shard, checkpoint, key, in.number() - 1, List.copyOf(keys)));
     }
 
     private static Logged logged(Decoder slot) {

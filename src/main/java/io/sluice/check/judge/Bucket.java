@@ -24,11 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class Bucket {
     private record Name(String shard, CheckpointId checkpoint) {}
 
+    private record Place(String shard, CheckpointId checkpoint, String key) {}
+
     private record Use(Timeline timeline, Timeline.Published checkpoint) {}
 
     private final Verdict verdict;
     private final Limits limits;
-    private final Map<Name, Manifest> manifests = new HashMap<>();
+    private final Map<Place, Manifest> manifests = new HashMap<>();
     private final Map<String, Stored> objects = new TreeMap<>();
     private final Map<String, Head> heads = new HashMap<>();
     private final Map<String, NavigableMap<Long, Slot>> logs = new HashMap<>();
@@ -40,7 +42,8 @@ final class Bucket {
     Bucket(List<Stored> stored, List<Manifest> manifests, Verdict verdict, Limits limits) {
         this.verdict = verdict;
         this.limits = limits;
-        manifests.forEach(manifest -> this.manifests.put(new Name(manifest.shard(), manifest.checkpoint()), manifest));
+        manifests.forEach(manifest ->
+                this.manifests.put(new Place(manifest.shard(), manifest.checkpoint(), manifest.key()), manifest));
         for (Stored event : stored) {
             switch (event) {
                 case Head head -> store(head);
@@ -107,7 +110,7 @@ final class Bucket {
 
     private void publish(Head head, Entry entry, Timeline timeline) {
         Owner owner = timeline.owner();
-        Manifest manifest = manifests.get(new Name(entry.shard(), entry.checkpoint()));
+        Manifest manifest = manifests.get(new Place(entry.shard(), entry.checkpoint(), entry.manifestKey()));
         List<String> missing = manifest == null
                 ? List.of("its manifest")
                 : manifest.keys().stream()

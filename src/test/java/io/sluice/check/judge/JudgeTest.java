@@ -318,7 +318,15 @@ final class JudgeTest {
 
     @Test
     void aCheckpointThatNamesAMissingObject() {
-        Story story = new Story().delete(8, pack(EMPTY)).add(new Event.Manifest(SHARD, THIRD, 0, List.of(pack(EMPTY))));
+        Story story = new Story()
+                .delete(8, pack(EMPTY))
+                .add(new Event.Manifest(SHARD, THIRD, pack(THIRD), 0, List.of(pack(EMPTY))));
+        assertThat(story.head(9, "w1", false, THIRD).broken()).containsExactly(Rule.PUBLISHED_OBJECTS_EXIST);
+    }
+
+    @Test
+    void aManifestInAnotherObjectDoesNotStandInForTheOneThatTheHeadNames() {
+        Story story = new Story().add(new Event.Manifest(SHARD, THIRD, pack(EMPTY), 0, List.of(pack(EMPTY))));
         assertThat(story.head(9, "w1", false, THIRD).broken()).containsExactly(Rule.PUBLISHED_OBJECTS_EXIST);
     }
 

@@ -104,7 +104,7 @@ final class Story {
 
     Story publish(double time, String writer, CheckpointId checkpoint, long maxSeqNo) {
         add(new Event.Put(at(time), pack(checkpoint)))
-                .add(new Event.Manifest(SHARD, checkpoint, maxSeqNo, List.of(pack(checkpoint))));
+                .add(new Event.Manifest(SHARD, checkpoint, pack(checkpoint), maxSeqNo, List.of(pack(checkpoint))));
         return head(time, writer, false, checkpoint, NODE);
     }
 
@@ -115,7 +115,7 @@ final class Story {
                 writer,
                 at(time),
                 sealed,
-                List.of(new Event.Entry(SHARD, checkpoint, false, List.of(copies)))));
+                List.of(new Event.Entry(SHARD, checkpoint, pack(checkpoint), false, List.of(copies)))));
     }
 
     /** Deposes w1 properly, and gives term 2 to w2. */
