@@ -32,12 +32,13 @@ final class StoreJournalTest {
         CheckpointId id = new CheckpointId(1, 9);
         Path body = Files.writeString(directory.resolve("body"), "files, among them SLM\1");
         Manifest manifest = new Manifest(ShardId.parse("abc.0"), id, List.of(), new byte[0], new byte[0], 41, 1);
+        Event.Place place = new Event.Place(KEY, Files.size(body), manifest.encode().length);
         Files.write(body, manifest.encode(), StandardOpenOption.APPEND);
 
         read(put(body));
 
         assertThat(events)
-                .containsExactly(new Event.Put(0, KEY), new Event.Manifest("abc.0", id, KEY, 41, List.of(KEY)));
+                .containsExactly(new Event.Put(0, KEY), new Event.Manifest("abc.0", id, place, 41, List.of(KEY)));
     }
 
     @Test

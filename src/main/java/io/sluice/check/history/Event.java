@@ -114,7 +114,10 @@ public sealed interface Event {
 
     record Delete(long time, String key, String client) implements Stored {}
 
-    record Entry(String shard, CheckpointId checkpoint, String manifestKey, boolean released, List<String> copies) {}
+    /** Where a manifest's bytes are. */
+    record Place(String key, long offset, int length) {}
+
+    record Entry(String shard, CheckpointId checkpoint, Place manifest, boolean released, List<String> copies) {}
 
     record Head(long time, String key, String writer, long counter, boolean sealed, List<Entry> entries)
             implements Stored {}
@@ -127,6 +130,6 @@ public sealed interface Event {
             implements Stored {}
 
     /** A checkpoint, with every object that it uses, that of the manifest included. */
-    record Manifest(String shard, CheckpointId checkpoint, String key, long maxSeqNo, List<String> keys)
+    record Manifest(String shard, CheckpointId checkpoint, Place place, long maxSeqNo, List<String> keys)
             implements Event {}
 }

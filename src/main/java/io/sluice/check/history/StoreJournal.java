@@ -32,7 +32,7 @@ public final class StoreJournal {
     private static final int FORMAT = 1;
     private static final int LARGEST_MANIFEST_BYTES = 1 << 20;
 
-    private record Pointer(CheckpointId checkpoint, String key, long manifestOffset, int manifestLength) {}
+    private record Pointer(CheckpointId checkpoint, Event.Place manifest) {}
 
     private final Consumer<Event> events;
     private final boolean deletesBodies;
@@ -111,7 +111,8 @@ public final class StoreJournal {
         byte[] tail = body(line, length - tailLength, tailLength);
         for (int from = tailLength - ENVELOPE_BYTES - Integer.BYTES; from >= 0; from--) {
             if (!isObject(tail, from, 'M')) continue;
-            addManifest(key, Arrays.copyOfRange(tail, from, tailLength));
+            Event.Place place = new Event.Place(key, length - tailLength + from, tailLength - from);
+            addManifest(place, Arrays.copyOfRange(tail, from, tailLength));
             return;
         }
     }
@@ -135,30 +136,29 @@ public final class StoreJournal {
             Pointer pointer = pointer(in);
             boolean released = in.flag();
             var _ = in.flag(); // settled
-            entries.add(new Entry(shard, pointer.checkpoint(), pointer.key(), released, in.strings()));
+            entries.add(new Entry(shard, pointer.checkpoint(), pointer.manifest(), released, in.strings()));
             var _ = in.strings(); // leaving
             var _ = in.list(StoreJournal::keysOfFiles); // merges to fetch ahead
-            if (seen.add(pointer)) addManifest(pointer);
+            if (seen.add(pointer)) addManifest(pointer.manifest());
         }
         events.accept(new Event.Head(time, key, writer, counter, sealed, entries));
     }
 
     /** A manifest that was never stored gives no event, which the judge notices. */
-    private void addManifest(Pointer pointer) throws IOException {
-        JsonNode bundle = bundles.get(pointer.key());
-        if (bundle != null)
-            addManifest(pointer.key(), body(bundle, pointer.manifestOffset(), pointer.manifestLength()));
+    private void addManifest(Event.Place place) throws IOException {
+        JsonNode bundle = bundles.get(place.key());
+        if (bundle != null) addManifest(place, body(bundle, place.offset(), place.length()));
     }
 
-    private void addManifest(String key, byte[] manifest) {
-        Decoder in = open(manifest, 'M', key);
+    private void addManifest(Event.Place place, byte[] manifest) {
+        Decoder in = open(manifest, 'M', place.key());
         String shard = shard(in);
         CheckpointId checkpoint = new CheckpointId(in.number(), in.number());
         SortedSet<String> keys = new TreeSet<>(keysOfFiles(in));
-        keys.add(key);
+        keys.add(place.key());
         var _ = in.bytes(); // reader state
         var _ = in.bytes(); // writer state
-        events.accept(new Event.Manifest(shard, checkpoint, key, in.number() - 1, List.copyOf(keys)));
+        events.accept(new Event.Manifest(shard, checkpoint, place, in.number() - 1, List.copyOf(keys)));
     }
 
     private static Logged logged(Decoder slot) {
@@ -207,7 +207,7 @@ public final class StoreJournal {
         String key = in.string();
         long end = in.number() + in.number();
         int manifestLength = in.count();
-        return new Pointer(checkpoint, key, end - manifestLength, manifestLength);
+        return new Pointer(checkpoint, new Event.Place(key, end - manifestLength, manifestLength));
     }
 
     private static Decoder open(JsonNode line, char kind) throws IOException {

@@ -24,13 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class Bucket {
     private record Name(String shard, CheckpointId checkpoint) {}
 
-    private record Place(String shard, CheckpointId checkpoint, String key) {}
+    private record Located(Name name, Event.Place place) {}
 
     private record Use(Timeline timeline, Timeline.Published checkpoint) {}
 
     private final Verdict verdict;
     private final Limits limits;
-    private final Map<Place, Manifest> manifests = new HashMap<>();
+    private final Map<Located, Manifest> manifests = new HashMap<>();
+    private final Map<Name, Event.Place> firstNamedAt = new HashMap<>();
     private final Map<String, Stored> objects = new TreeMap<>();
     private final Map<String, Head> heads = new HashMap<>();
     private final Map<String, NavigableMap<Long, Slot>> logs = new HashMap<>();
@@ -42,8 +43,8 @@ final class Bucket {
     Bucket(List<Stored> stored, List<Manifest> manifests, Verdict verdict, Limits limits) {
         this.verdict = verdict;
         this.limits = limits;
-        manifests.forEach(manifest ->
-                this.manifests.put(new Place(manifest.shard(), manifest.checkpoint(), manifest.key()), manifest));
+        manifests.forEach(manifest -> this.manifests.put(
+                new Located(new Name(manifest.shard(), manifest.checkpoint()), manifest.place()), manifest));
         for (Stored event : stored) {
             switch (event) {
                 case Head head -> store(head);
@@ -96,6 +97,10 @@ final class Bucket {
         verdict.check(Rule.SEALS_ARE_FINAL, legal, head, previous);
         for (Entry entry : head.entries()) {
             Timeline timeline = timeline(entry.shard());
+            Event.Place first = firstNamedAt.putIfAbsent(new Name(entry.shard(), entry.checkpoint()), entry.manifest());
+            // A checkpoint is judged once, so no later head may give it another manifest.
+            if (first != null && !first.equals(entry.manifest()))
+                verdict.check(Rule.PUBLISHED_OBJECTS_EXIST, false, head, entry, first);
             if (!timeline.published.containsKey(entry.checkpoint())) publish(head, entry, timeline);
             Owner owner = timeline.owner();
             if (owner != null && owner.term() == entry.checkpoint().term()) timeline.list(head.time(), entry.copies());
@@ -110,7 +115,7 @@ final class Bucket {
 
     private void publish(Head head, Entry entry, Timeline timeline) {
         Owner owner = timeline.owner();
-        Manifest manifest = manifests.get(new Place(entry.shard(), entry.checkpoint(), entry.manifestKey()));
+        Manifest manifest = manifests.get(new Located(new Name(entry.shard(), entry.checkpoint()), entry.manifest()));
         List<String> missing = manifest == null
                 ? List.of("its manifest")
                 : manifest.keys().stream()

@@ -320,14 +320,22 @@ final class JudgeTest {
     void aCheckpointThatNamesAMissingObject() {
         Story story = new Story()
                 .delete(8, pack(EMPTY))
-                .add(new Event.Manifest(SHARD, THIRD, pack(THIRD), 0, List.of(pack(EMPTY))));
+                .add(new Event.Manifest(SHARD, THIRD, Story.place(THIRD), 0, List.of(pack(EMPTY))));
         assertThat(story.head(9, "w1", false, THIRD).broken()).containsExactly(Rule.PUBLISHED_OBJECTS_EXIST);
     }
 
     @Test
     void aManifestInAnotherObjectDoesNotStandInForTheOneThatTheHeadNames() {
-        Story story = new Story().add(new Event.Manifest(SHARD, THIRD, pack(EMPTY), 0, List.of(pack(EMPTY))));
+        Story story = new Story().add(new Event.Manifest(SHARD, THIRD, Story.place(EMPTY), 0, List.of(pack(EMPTY))));
         assertThat(story.head(9, "w1", false, THIRD).broken()).containsExactly(Rule.PUBLISHED_OBJECTS_EXIST);
+    }
+
+    @Test
+    void aLaterHeadMayNotGiveACheckpointAnotherManifest() {
+        Event.Entry moved =
+                new Event.Entry(SHARD, WITH_FIRST, new Event.Place(pack(WITH_FIRST), 7, 100), false, List.of());
+        Event.Head head = new Event.Head(Story.at(9), "w1/head", "w1", Story.at(9), false, List.of(moved));
+        assertThat(new Story().add(head).broken()).containsExactly(Rule.PUBLISHED_OBJECTS_EXIST);
     }
 
     @Test

@@ -98,13 +98,17 @@ final class Story {
                 .add(new Event.Search(call, call.start(), query, List.of(view), docs.length, weight, ageMillis));
     }
 
+    static Event.Place place(CheckpointId checkpoint) {
+        return new Event.Place(pack(checkpoint), 0, 100);
+    }
+
     Story own(double time, long term, String writer, CheckpointId base) {
         return add(new Event.Owner(at(time), "owner", SHARD, term, writer, base));
     }
 
     Story publish(double time, String writer, CheckpointId checkpoint, long maxSeqNo) {
         add(new Event.Put(at(time), pack(checkpoint)))
-                .add(new Event.Manifest(SHARD, checkpoint, pack(checkpoint), maxSeqNo, List.of(pack(checkpoint))));
+                .add(new Event.Manifest(SHARD, checkpoint, place(checkpoint), maxSeqNo, List.of(pack(checkpoint))));
         return head(time, writer, false, checkpoint, NODE);
     }
 
@@ -115,7 +119,7 @@ final class Story {
                 writer,
                 at(time),
                 sealed,
-                List.of(new Event.Entry(SHARD, checkpoint, pack(checkpoint), false, List.of(copies)))));
+                List.of(new Event.Entry(SHARD, checkpoint, place(checkpoint), false, List.of(copies)))));
     }
 
     /** Deposes w1 properly, and gives term 2 to w2. */
