@@ -21,6 +21,13 @@
 | Review | A replica cut off from its primary alone never reported, and pinned objects without bound | It is dropped after 10 minutes |
 | Review | Forgetting a released entry could overwrite a later term's | The higher term is kept |
 | `LaggingReplicaIT` | Its forced merge once took over 90 s on a loaded machine. We believe, but did not prove, that a refresh split the set-up's bulk into packs, so that the slow replica stayed healthy and merges waited for it | The set-up holds refreshes back, and asserts that the replica is fetching a segment object |
+| A recorder of alias swaps | A node that was starting or stopping answered through an old alias after an acknowledged swap (32 of 6,807 searches). Changes were pushed only to live members | They go to absent members too, and a node reads the catalog for each request until it has joined |
+| The same, on that fix | Such a node then refused its own answers, since it reported its catalog as infinitely old | Whether it hears of changes is kept apart from the catalog's age |
+| The same | A node with no layout yet reported a live point in time as missing | It answers 503 |
+| `MonitoringIT` | A writer that met its log's seal before its head's counted no fenced manifest | It counts them on meeting any seal |
+| Review | Overlapping fuzzy terms were scored by a hash seed of the JVM, so replicas could rank differently | The order is fixed |
+| Review | `_delete_by_query` ignored a write block. Paging skipped or repeated hits over a field that is long in one index and float in another. A scroll froze `now` for other searches | Each has a fix and a test |
+| Review of the checker | Once journals were read one at a time, a stray manifest could stand in for the one that a head named | The judge matches its key, offset and length. Matching the key alone, our first fix, still passed three bad histories |
 | Fuzzing | Shard ids and the catalog's JSON were trusted once their checksum passed | Both are validated |
 
 ## Planted bugs

@@ -44,9 +44,11 @@ Nothing stood out any more, and allocation was as flat: 1.9 GB/s, with no site o
 | No merges for deletes below the floor, and flushes unmapped in eights | 7.0 | 1,233 | 248 | 67 | 81 |
 | The same with 4 GB heaps, 120 s of warm-up in place of 60, and no profiler | 5.9 | 1,129 | 249 | 66 | 82 |
 | The same with G1 | 5.2 | 1,150 | 244 | 66 | 81 |
+| `ece739d` with G1 and transparent huge pages, after 90 s | 4.9 | 1,202 | 243 | 66 | 81 |
 
 - A shard of 1,000 listings passes Lucene's limit of 20% deleted every few seconds, and was rewritten whole each time. We expected ignoring those deletes to halve the bytes. It took off 13%: a flush of 62 listings is itself about twice their size, since nearly every term in it is new.
 - G1 takes 12% less CPU. ZGC stays the default for the sake of search tails.
+- We took 5.9 cores for a quarter to mean that the whole would fit in 32. It used 29 and never cleared the backlog of its cold start: vCPUs are slower when all are busy, and sixteen JVMs each compile the same code.
 
 ## Not tried
 
