@@ -2,6 +2,7 @@ package io.sluice.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.check.history.Event;
@@ -26,6 +27,14 @@ final class StoreJournalTest {
 
     private final List<Event> events = new ArrayList<>();
     private final StoreJournal journal = new StoreJournal(events::add, true);
+
+    @Test
+    void aShardsObjectMayBeWrittenAgainOnlyWithTheSameBytes(@TempDir Path directory) throws IOException {
+        read(put(Files.writeString(directory.resolve("first"), "the same bytes")));
+        read(put(Files.writeString(directory.resolve("retry"), "the same bytes")));
+        Path other = Files.writeString(directory.resolve("other"), "not those ones");
+        assertThatThrownBy(() -> read(put(other))).hasMessageContaining("written again with other bytes");
+    }
 
     @Test
     void findsAManifestThatNoHeadHereNames(@TempDir Path directory) throws IOException {

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,12 @@ public final class StoreJournal {
 
     private record Pointer(CheckpointId checkpoint, Event.Place manifest) {}
 
+    private record Ending(long length, long checksum) {}
+
     private final Consumer<Event> events;
     private final boolean deletesBodies;
     private final Map<String, JsonNode> bundles = new HashMap<>();
+    private final Map<String, Ending> endings = new HashMap<>();
     private final Set<Pointer> seen = new HashSet<>();
     private final ByteArrayOutputStream unfinishedLine = new ByteArrayOutputStream();
 
@@ -109,12 +113,23 @@ public final class StoreJournal {
         long length = line.path("length").asLong();
         int tailLength = (int) Math.min(length, LARGEST_MANIFEST_BYTES);
         byte[] tail = body(line, length - tailLength, tailLength);
+        requireSameEnding(key, length, tail);
         for (int from = tailLength - ENVELOPE_BYTES - Integer.BYTES; from >= 0; from--) {
             if (!isObject(tail, from, 'M')) continue;
             Event.Place place = new Event.Place(key, length - tailLength + from, tailLength - from);
             addManifest(place, Arrays.copyOfRange(tail, from, tailLength));
             return;
         }
+    }
+
+    /** That manifest's event has no time, so it must hold for every version of the object. */
+    private void requireSameEnding(String key, long length, byte[] tail) {
+        // Not CRC-32C, which gives one value for all envelopes of a length, since they end with their own.
+        CRC32 checksum = new CRC32();
+        checksum.update(tail);
+        Ending ending = new Ending(length, checksum.getValue());
+        if (!endings.computeIfAbsent(key, _ -> ending).equals(ending))
+            throw new IllegalStateException(key + " was written again with other bytes");
     }
 
     private void addOwner(long time, String key, String shard, Decoder in) {
