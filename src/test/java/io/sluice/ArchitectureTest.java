@@ -69,18 +69,19 @@ final class ArchitectureTest {
 
     @Test
     void packagesHaveNoCycles() {
-        for (String parent : List.of("", "cluster.", "replication.", "rest.admin."))
+        for (String parent : List.of("", "cluster.", "index.", "replication.", "write.", "rest.admin."))
             slices().matching("io.sluice." + parent + "(*)..")
                     .should()
                     .beFreeOfCycles()
                     .check(CLASSES);
-        noClasses()
-                .that()
-                .resideInAPackage("io.sluice.mapping.*")
-                .should()
-                .dependOnClassesThat()
-                .resideInAPackage("io.sluice.mapping")
-                .check(CLASSES);
+        for (String top : List.of("io.sluice.index", "io.sluice.mapping"))
+            noClasses()
+                    .that()
+                    .resideInAPackage(top + ".*")
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(top)
+                    .check(CLASSES);
     }
 
     @Test

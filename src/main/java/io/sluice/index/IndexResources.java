@@ -1,5 +1,7 @@
 package io.sluice.index;
 
+import io.sluice.index.folder.FileAudit;
+import io.sluice.index.writer.MergeLanes;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -41,7 +43,7 @@ public final class IndexResources implements AutoCloseable {
         scrubber.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::scrub), pause, pause, TimeUnit.MILLISECONDS);
     }
 
-    static ThreadFactory daemons(String name) {
+    private static ThreadFactory daemons(String name) {
         return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
     }
 

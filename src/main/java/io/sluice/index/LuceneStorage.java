@@ -2,6 +2,16 @@ package io.sluice.index;
 
 import io.sluice.common.CheckpointId;
 import io.sluice.common.CorruptDataException;
+import io.sluice.index.folder.FileAudit;
+import io.sluice.index.folder.FileIntake;
+import io.sluice.index.folder.FileRangeStream;
+import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.folder.ShardFolder;
+import io.sluice.index.folder.WholeFile;
+import io.sluice.index.reader.CheckpointReader;
+import io.sluice.index.reader.ReaderState;
+import io.sluice.index.reader.SegmentCores;
+import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardStorage;
@@ -50,7 +60,7 @@ public final class LuceneStorage implements ShardStorage {
     private LuceneStorage(Path path, IndexResources resources, Consumer<IOException> onDamage) throws IOException {
         this.resources = resources;
         this.onDamage = onDamage;
-        this.folder = new ShardFolder(path, resources);
+        this.folder = new ShardFolder(path, resources.releaser());
         this.intake = new FileIntake(folder, resources.limits().recordedFileBytes());
         this.audit = new FileAudit(folder, resources.limits().recordedFileBytes(), this::withdraw);
         this.cores = new SegmentCores(folder);
@@ -99,7 +109,16 @@ public final class LuceneStorage implements ShardStorage {
             try (View served = acquireView();
                     CheckpointReader reader = openReader(start, served)) {
                 ShardWriter opened = new ShardWriter(
-                        term, reader, analyzer, link, new ShardWriter.Home(folder, cores, audit, resources));
+                        term,
+                        reader,
+                        analyzer,
+                        link,
+                        new ShardWriter.Home(
+                                folder,
+                                cores,
+                                audit,
+                                resources.mergeLanes(),
+                                resources.limits().maxSegmentBytes()));
                 writer = opened;
                 lastWriterTerm = term;
                 return opened;

@@ -12,7 +12,7 @@ import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
-import io.sluice.write.Primaries;
+import io.sluice.write.primary.Primaries;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

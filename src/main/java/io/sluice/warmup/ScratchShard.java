@@ -11,7 +11,7 @@ import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
-import io.sluice.write.Primaries;
+import io.sluice.write.primary.Primaries;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

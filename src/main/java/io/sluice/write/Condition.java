@@ -31,7 +31,7 @@ public record Condition(Kind kind, long value, long term) {
     }
 
     /** Only an external version is compared with a delete marker; for the rest a deleted document is absent. */
-    boolean allows(@Nullable Document current) {
+    public boolean allows(@Nullable Document current) {
         if (current == null) return kind != Kind.SEQ_NO;
         Revision revision = current.revision();
         return switch (kind) {
@@ -43,12 +43,12 @@ public record Condition(Kind kind, long value, long term) {
         };
     }
 
-    Outcome.Conflict conflictWith(@Nullable Document current) {
+    public Outcome.Conflict conflictWith(@Nullable Document current) {
         return new Outcome.Conflict(
                 current == null || (kind == Kind.SEQ_NO && current.deleted()) ? null : current.revision());
     }
 
-    long versionAfter(@Nullable Document current) {
+    public long versionAfter(@Nullable Document current) {
         if (kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE) return value;
         if (current == null) return 1;
         if (current.revision().version() == Long.MAX_VALUE) {

@@ -11,20 +11,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record Document(
         String id, Revision revision, @Nullable String routing, byte @Nullable [] source) {
-    static Document readFrom(Decoder in) {
+    public static Document readFrom(Decoder in) {
         return new Document(in.string(), Revision.readFrom(in), in.optionalString(), in.optional(Decoder::bytes));
     }
 
-    void writeTo(Encoder out) {
+    public void writeTo(Encoder out) {
         revision.writeTo(out.string(id));
         out.optionalString(routing).optional(source, (bytes, _) -> out.bytes(bytes));
     }
 
-    boolean deleted() {
+    public boolean deleted() {
         return source == null;
     }
 
-    int sourceBytes() {
+    public int sourceBytes() {
         return source == null ? 0 : source.length;
     }
 }

@@ -1,29 +1,29 @@
 package io.sluice.write;
 
 /** A bound on the bytes of requests under way. Large requests leave a quarter of it for small ones. Thread-safe. */
-final class InFlight {
-    static final long SMALL_REQUEST_BYTES = 256 << 10;
+public final class InFlight {
+    public static final long SMALL_REQUEST_BYTES = 256 << 10;
 
     private final long limitBytes;
     private long usedBytes;
 
-    InFlight(long limitBytes) {
+    public InFlight(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
     /** A request larger than the limit is let in while little else is, or it could never succeed. */
-    synchronized boolean tryAcquire(long bytes) {
+    public synchronized boolean tryAcquire(long bytes) {
         long charge = charge(bytes);
         if (usedBytes + charge > (bytes <= SMALL_REQUEST_BYTES ? limitBytes : limitBytes / 4 * 3)) return false;
         usedBytes += charge;
         return true;
     }
 
-    synchronized void release(long bytes) {
+    public synchronized void release(long bytes) {
         usedBytes -= charge(bytes);
     }
 
-    synchronized String refusal(String what) {
+    public synchronized String refusal(String what) {
         return what + " has " + usedBytes + " bytes of document requests in flight (limit " + limitBytes
                 + "). Nothing was applied; send the request again later";
     }

@@ -34,7 +34,7 @@ public record Operation(String id, @Nullable String routing, Condition condition
         }
     }
 
-    static Operation readFrom(Decoder in) {
+    public static Operation readFrom(Decoder in) {
         return new Operation(
                 in.string(),
                 in.optionalString(),
@@ -48,7 +48,7 @@ public record Operation(String id, @Nullable String routing, Condition condition
                 });
     }
 
-    void writeTo(Encoder out) {
+    public void writeTo(Encoder out) {
         condition.writeTo(out.string(id).optionalString(routing));
         switch (action) {
             case Index index -> out.number(0).bytes(index.source());
@@ -63,12 +63,12 @@ public record Operation(String id, @Nullable String routing, Condition condition
         }
     }
 
-    boolean writes() {
+    public boolean writes() {
         return !(action instanceof Get);
     }
 
     /** An estimate of the memory that it takes on its way, which also tracks the time to apply it. */
-    long costBytes() {
+    public long costBytes() {
         return OVERHEAD_BYTES
                 + (routing == null ? 0L : routing.length())
                 + switch (action) {
@@ -79,7 +79,7 @@ public record Operation(String id, @Nullable String routing, Condition condition
                 };
     }
 
-    static long costBytes(List<Operation> operations) {
+    public static long costBytes(List<Operation> operations) {
         long total = 0;
         for (Operation operation : operations) total += operation.costBytes();
         return total;

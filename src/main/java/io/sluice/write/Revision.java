@@ -5,11 +5,11 @@ import io.sluice.common.Encoder;
 
 /** One state of one document: its version, and the operation that made it. */
 public record Revision(long version, long seqNo, long term) {
-    static Revision readFrom(Decoder in) {
+    public static Revision readFrom(Decoder in) {
         return new Revision(in.number(), in.number(), in.number());
     }
 
-    void writeTo(Encoder out) {
+    public void writeTo(Encoder out) {
         out.number(version).number(seqNo).number(term);
     }
 }

@@ -17,12 +17,12 @@ public record ShardStats(
         long deleteTotal,
         long noopTotal,
         long getTotal) {
-    static ShardStats readFrom(Decoder in) {
+    public static ShardStats readFrom(Decoder in) {
         return new ShardStats(
                 in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number());
     }
 
-    void writeTo(Encoder out) {
+    public void writeTo(Encoder out) {
         out.number(docs).number(deletedDocs).number(segments).number(mergesRunning);
         out.number(indexTotal).number(deleteTotal).number(noopTotal).number(getTotal);
     }

@@ -1,11 +1,10 @@
 /**
- * The path of a write, from any node to its shard's primary and into the log.
+ * The path of a write, from any node to its shard's primary and into the log. This package holds what both ends
+ * speak of: an {@link io.sluice.write.Operation} names one document, and an {@link io.sluice.write.Outcome} is what came
+ * of it. A <em>batch</em> is one request's operations for one shard.
  *
- * <p>An <em>operation</em> names one document. A <em>batch</em> is one request's operations for one shard; it is applied
- * at one instant and makes one log record. A <em>receipt</em> is a batch's outcomes, kept so that a retry is answered
- * and not applied again. A <em>delete marker</em> is a deleted document's last version, kept for a minute.
- *
- * <p>Read {@code PrimaryShard} first, then {@code WriteRouter}.
+ * <p>{@code route} runs on the node that the client called, {@code primary} on the shard's writer, and {@code message}
+ * is what passes between them.
  */
 @NullMarked
 package io.sluice.write;

@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.index.writer.ShardWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -5,19 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.common.CheckpointId;
 import io.sluice.common.CorruptDataException;
+import io.sluice.index.reader.ReaderState;
 import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.FixedBitSet;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class DeletesTest extends ShardTestBase {
     private static ReaderState.Segment firstSegment(Snapshot snapshot) {
@@ -67,21 +64,6 @@ class DeletesTest extends ShardTestBase {
         assertThat(Shards.documents(primary).keySet().equals(expected)).isTrue();
         assertThat(Shards.filesIn(root.resolve("primary")).stream().filter(name -> name.endsWith(".del")))
                 .hasSize(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 63, 64, 65_536, 65_537, 200_001})
-    void bitmapsRoundTripAtEveryDensity(int maxDoc) {
-        Random random = new Random(maxDoc);
-        for (double share : new double[] {0, 0.001, 0.1, 0.5, 1}) {
-            FixedBitSet live = DeleteBitmap.allLive(maxDoc);
-            for (int doc = 0; doc < maxDoc; doc++) {
-                if (random.nextDouble() < share) live.clear(doc);
-            }
-            byte[] file = DeleteBitmap.encode(live.asReadOnlyBits(), maxDoc - live.cardinality());
-            assertThat(DeleteBitmap.decode(file, maxDoc)).isEqualTo(live);
-            assertThatThrownBy(() -> DeleteBitmap.decode(file, maxDoc + 1)).isInstanceOf(CorruptDataException.class);
-        }
     }
 
     @Test

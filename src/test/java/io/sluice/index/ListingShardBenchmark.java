@@ -9,6 +9,7 @@ import io.sluice.bench.traffic.SearchStream;
 import io.sluice.bench.traffic.UpdateStream;
 import io.sluice.bench.traffic.Write;
 import io.sluice.common.Json;
+import io.sluice.index.document.StoredDocuments;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.Schema;
 import io.sluice.query.QueryCompiler;

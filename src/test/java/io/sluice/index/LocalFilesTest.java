@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.common.CorruptDataException;
+import io.sluice.index.folder.FileRecords;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
@@ -72,7 +73,7 @@ class LocalFilesTest {
     private IndexFile receiveRecorded() throws IOException {
         IndexFile file = file(LARGE);
         receive(file, LARGE);
-        Shards.eventually(() -> assertThat(FileStamp.recordOf(pathOf(file))).isNotEmptyFile());
+        Shards.eventually(() -> assertThat(FileRecords.stampOf(pathOf(file))).isNotEmptyFile());
         // File times move in ticks of a few milliseconds, and what follows must not share the download's.
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         return file;
@@ -125,7 +126,7 @@ class LocalFilesTest {
         assertThat(sent + receiveStriped(file, count, 10)).isEqualTo(file.length());
         assertThat(storage.has(file)).isTrue();
         assertThat(pathOf(file)).hasBinaryContent(content(100_003));
-        assertThat(StripeProgress.recordOf(pathOf(file))).doesNotExist();
+        assertThat(FileRecords.progressOf(pathOf(file))).doesNotExist();
     }
 
     @Test
@@ -197,7 +198,7 @@ class LocalFilesTest {
         storage.close();
         Shards.flipBit(pathOf(file), 12_345);
         // Rot leaves the file system's stamp as the record has it.
-        FileStamp.of(pathOf(file)).record(pathOf(file), file);
+        FileRecords.stamp(pathOf(file), file);
         try (IndexResources idle = new IndexResources(new IndexResources.Limits(LARGE, 1 << 30, Duration.ofHours(1)))) {
             LuceneStorage unaudited = LuceneStorage.open(folder, idle, damage::add);
             assertThat(unaudited.has(file)).isTrue();
@@ -213,8 +214,8 @@ class LocalFilesTest {
     void aTouchedFileIsNoDamage() throws IOException {
         IndexFile file = receiveRecorded();
         Files.setLastModifiedTime(pathOf(file), FileTime.fromMillis(0));
-        Shards.eventually(() -> assertThat(FileStamp.of(pathOf(file)).isRecorded(pathOf(file), file))
-                .isTrue());
+        Shards.eventually(
+                () -> assertThat(FileRecords.isStamped(pathOf(file), file)).isTrue());
         assertThat(damage).isEmpty();
     }
 
@@ -248,7 +249,7 @@ class LocalFilesTest {
     void keepOnlyDropsOtherFilesPartsAndStrays() throws IOException {
         storage.close();
         Files.writeString(folder.resolve("stray"), "x");
-        Files.writeString(folder.resolve("gone.cfs" + FileStamp.RECORD_SUFFIX), "x");
+        Files.writeString(folder.resolve("gone.cfs" + FileRecords.STAMP_SUFFIX), "x");
         open();
         receiveRecorded();
         receive(file(1000), 1000);

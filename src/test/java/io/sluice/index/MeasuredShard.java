@@ -1,6 +1,9 @@
 package io.sluice.index;
 
 import io.sluice.common.CheckpointId;
+import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.reader.ReaderState;
+import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;

@@ -3,6 +3,8 @@ package io.sluice.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.common.CheckpointId;
+import io.sluice.index.document.StoredDocument;
+import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

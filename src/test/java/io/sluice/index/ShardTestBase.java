@@ -1,6 +1,7 @@
 package io.sluice.index;
 
 import io.sluice.common.CheckpointId;
+import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;

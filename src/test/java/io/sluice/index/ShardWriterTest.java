@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.common.CheckpointId;
+import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.StoredDocument;
+import io.sluice.index.document.StoredDocuments;
+import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Snapshot;
 import java.io.IOException;

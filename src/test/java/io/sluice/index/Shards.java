@@ -2,6 +2,10 @@ package io.sluice.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.index.document.StoredDocument;
+import io.sluice.index.document.StoredDocuments;
+import io.sluice.index.folder.FileRecords;
+import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import java.io.IOException;
@@ -84,7 +88,7 @@ final class Shards {
     static Set<String> filesIn(Path folder) throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
             return files.map(file -> file.getFileName().toString())
-                    .filter(name -> !name.endsWith(FileStamp.RECORD_SUFFIX))
+                    .filter(name -> !name.endsWith(FileRecords.STAMP_SUFFIX))
                     .collect(Collectors.toCollection(TreeSet::new));
         }
     }

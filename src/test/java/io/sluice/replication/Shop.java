@@ -11,7 +11,7 @@ import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.launch.TestCluster;
-import io.sluice.write.WriteRouter;
+import io.sluice.write.route.WriteRouter;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;

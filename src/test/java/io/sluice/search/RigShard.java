@@ -4,7 +4,7 @@ import io.sluice.common.CheckpointId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
-import io.sluice.index.ShardWriter;
+import io.sluice.index.writer.ShardWriter;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.Schema;
 import io.sluice.shard.IndexFile;

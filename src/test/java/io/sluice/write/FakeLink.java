@@ -11,18 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A log in memory. It stores at once, unless a test holds it or seals it. */
 public final class FakeLink implements PrimaryLink {
-    final List<byte[]> records = new CopyOnWriteArrayList<>();
-    final List<Long> awaited = new CopyOnWriteArrayList<>();
+    public final List<byte[]> records = new CopyOnWriteArrayList<>();
+    public final List<Long> awaited = new CopyOnWriteArrayList<>();
     volatile CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
-    volatile CompletableFuture<Void> visible = CompletableFuture.completedFuture(null);
-    volatile boolean full;
-    volatile @Nullable Throwable failure;
+    public volatile CompletableFuture<Void> visible = CompletableFuture.completedFuture(null);
+    public volatile boolean full;
+    public volatile @Nullable Throwable failure;
 
-    void hold() {
+    public void hold() {
         stored = new CompletableFuture<>();
     }
 
-    void seal() {
+    public void seal() {
         DeposedException deposed = new DeposedException("sealed");
         stored.completeExceptionally(deposed);
         visible.completeExceptionally(deposed);

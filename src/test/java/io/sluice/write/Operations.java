@@ -5,39 +5,39 @@ import java.util.List;
 import java.util.Objects;
 
 /** Short ways to write operations in tests. Single quotes stand for double ones. */
-final class Operations {
+public final class Operations {
     private Operations() {}
 
-    static byte[] json(String text) {
+    public static byte[] json(String text) {
         return text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
     }
 
-    static Operation index(String id, String source) {
+    public static Operation index(String id, String source) {
         return index(id, source, Condition.NONE);
     }
 
-    static Operation index(String id, String source, Condition condition) {
+    public static Operation index(String id, String source, Condition condition) {
         return new Operation(id, null, condition, new Operation.Index(json(source)));
     }
 
-    static Operation update(String id, String changes) {
+    public static Operation update(String id, String changes) {
         return new Operation(id, null, Condition.NONE, new Operation.Update(json(changes), null, true, true));
     }
 
-    static Operation delete(String id, Condition condition) {
+    public static Operation delete(String id, Condition condition) {
         return new Operation(id, null, condition, new Operation.Delete());
     }
 
-    static Operation get(String id) {
+    public static Operation get(String id) {
         return new Operation(id, null, Condition.NONE, new Operation.Get(true));
     }
 
-    static Condition external(long version) {
+    public static Condition external(long version) {
         return new Condition(Condition.Kind.EXTERNAL, version, 0);
     }
 
     /** An outcome in a few words, such as {@code CREATED v1 s0 t1}. */
-    static String describe(Outcome outcome) {
+    public static String describe(Outcome outcome) {
         return switch (outcome) {
             case Outcome.Written written -> written.result() + " " + describe(written.revision());
             case Outcome.Found(Document found) ->
@@ -49,7 +49,7 @@ final class Operations {
         };
     }
 
-    static List<String> describe(List<Outcome> outcomes) {
+    public static List<String> describe(List<Outcome> outcomes) {
         return outcomes.stream().map(Operations::describe).toList();
     }
 

@@ -22,7 +22,7 @@ import io.sluice.rest.admin.indices.IndexEndpoints;
 import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
 import io.sluice.transport.Transport;
-import io.sluice.write.WriteRouter;
+import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.stream.Stream;
 

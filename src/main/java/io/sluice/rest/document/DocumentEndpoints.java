@@ -9,7 +9,7 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.Route;
 import io.sluice.security.Role;
 import io.sluice.write.Document;
-import io.sluice.write.WriteRouter;
+import io.sluice.write.route.WriteRouter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

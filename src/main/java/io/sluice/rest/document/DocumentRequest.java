@@ -8,7 +8,7 @@ import io.sluice.mapping.Schemas;
 import io.sluice.rest.IndexTarget;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
-import io.sluice.write.WriteRouter;
+import io.sluice.write.route.WriteRouter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

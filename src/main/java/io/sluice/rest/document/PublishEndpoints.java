@@ -11,7 +11,7 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.security.Role;
-import io.sluice.write.WriteRouter;
+import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

@@ -1,6 +1,6 @@
 package io.sluice.search.lucene;
 
-import io.sluice.index.StoredDocuments;
+import io.sluice.index.document.StoredDocuments;
 import io.sluice.search.aggregation.HitPicker;
 import io.sluice.search.message.Hit;
 import io.sluice.search.message.Matches;

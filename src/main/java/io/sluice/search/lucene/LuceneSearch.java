@@ -1,7 +1,7 @@
 package io.sluice.search.lucene;
 
 import io.sluice.common.Encoder;
-import io.sluice.index.StoredDocuments;
+import io.sluice.index.document.StoredDocuments;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.aggregation.Bucket;
 import io.sluice.search.aggregation.Scope;

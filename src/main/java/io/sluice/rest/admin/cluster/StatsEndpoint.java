@@ -14,7 +14,7 @@ import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.security.Role;
 import io.sluice.write.ShardStats;
-import io.sluice.write.WriteRouter;
+import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

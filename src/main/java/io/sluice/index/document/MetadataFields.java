@@ -1,0 +1,49 @@
+package io.sluice.index.document;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.SortedDocValuesField;
+import org.apache.lucene.document.StoredField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.util.BytesRef;
+
+/** The fields that every document has beside those of its mapping. */
+public final class MetadataFields {
+    /** One term, the id in UTF-8, and the same as sorted doc values. */
+    public static final String ID = "_id";
+    /** One term, if the document was given a routing key. The numeric doc values are its hash, for {@link #ORDER}. */
+    public static final String ROUTING = "_routing";
+    /** Numeric doc values. */
+    public static final String SEQ_NO = "_seq_no";
+
+    /** Stored: the id, routing key, version, sequence number and primary term, so that one read finds them all. */
+    static final String HEADER = "_header";
+    /** Stored, after the header. */
+    static final String SOURCE = "_source";
+
+    /** A routed search asks for one key's documents, so each segment keeps them side by side. */
+    public static final Sort ORDER = new Sort(new SortField(ROUTING, SortField.Type.INT));
+
+    private MetadataFields() {}
+
+    public static List<IndexableField> withMetadata(StoredDocument document, List<? extends IndexableField> mapped) {
+        List<IndexableField> fields = new ArrayList<>(mapped.size() + 7);
+        BytesRef id = new BytesRef(document.id());
+        fields.add(new StringField(ID, id, Field.Store.NO));
+        fields.add(new SortedDocValuesField(ID, id));
+        if (document.routing() != null) {
+            fields.add(new StringField(ROUTING, document.routing(), Field.Store.NO));
+            fields.add(new NumericDocValuesField(ROUTING, document.routing().hashCode()));
+        }
+        fields.add(new NumericDocValuesField(SEQ_NO, document.seqNo()));
+        fields.add(new StoredField(HEADER, document.encodeHeader()));
+        fields.add(new StoredField(SOURCE, document.source()));
+        fields.addAll(mapped);
+        return fields;
+    }
+}

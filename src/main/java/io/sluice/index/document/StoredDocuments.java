@@ -1,0 +1,48 @@
+package io.sluice.index.document;
+
+import java.io.IOException;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.StoredFieldVisitor;
+import org.apache.lucene.index.StoredFields;
+
+/** Reads documents by doc id, in any order. It serves one thread at a time, while its reader is open. */
+public final class StoredDocuments {
+    private static final byte[] NONE = new byte[0];
+
+    private final StoredFields fields;
+
+    /** Doc ids are those of this reader, which may be a shard's or one leaf. */
+    public StoredDocuments(IndexReader reader) throws IOException {
+        this.fields = reader.storedFields();
+    }
+
+    public StoredDocument read(int docId, boolean withSource) throws IOException {
+        Visitor visitor = new Visitor(withSource);
+        fields.document(docId, visitor);
+        return StoredDocument.decode(visitor.header, visitor.source);
+    }
+
+    private static final class Visitor extends StoredFieldVisitor {
+        private final boolean withSource;
+        private byte[] header = NONE;
+        private byte[] source = NONE;
+
+        Visitor(boolean withSource) {
+            this.withSource = withSource;
+        }
+
+        @Override
+        public Status needsField(FieldInfo field) {
+            boolean needed = field.name.equals(MetadataFields.HEADER)
+                    || (withSource && field.name.equals(MetadataFields.SOURCE));
+            return needed ? Status.YES : Status.STOP;
+        }
+
+        @Override
+        public void binaryField(FieldInfo field, byte[] value) {
+            if (field.name.equals(MetadataFields.HEADER)) header = value;
+            else source = value;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.sluice.index.folder;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Set;
+import org.apache.lucene.store.BaseDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.NoLockFactory;
+import org.apache.lucene.store.PreloadHint;
+
+/** Lucene's read-only view of a shard's whole files. */
+public class FolderDirectory extends BaseDirectory {
+    public final ShardFolder folder;
+    private final boolean pageIn;
+
+    /** @param pageIn whether opening a segment touches all its pages, so that its first searches meet no faults */
+    public FolderDirectory(ShardFolder folder, boolean pageIn) {
+        super(NoLockFactory.INSTANCE);
+        this.folder = folder;
+        this.pageIn = pageIn;
+    }
+
+    @Override
+    public String[] listAll() {
+        return folder.wholeFiles().stream()
+                .map(whole -> whole.file.name())
+                .sorted()
+                .toArray(String[]::new);
+    }
+
+    @Override
+    public long fileLength(String name) throws IOException {
+        return folder.require(name).file.length();
+    }
+
+    @Override
+    public IndexInput openInput(String name, IOContext context) throws IOException {
+        boolean preload = pageIn && name.endsWith(SegmentFiles.DATA);
+        return folder.openForSearches(name, preload ? context.withHints(PreloadHint.INSTANCE) : context);
+    }
+
+    @Override
+    public IndexOutput createOutput(String name, IOContext context) throws IOException {
+        throw readOnly();
+    }
+
+    @Override
+    public IndexOutput createTempOutput(String prefix, String suffix, IOContext context) throws IOException {
+        throw readOnly();
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        throw readOnly();
+    }
+
+    @Override
+    public void rename(String source, String target) throws IOException {
+        throw readOnly();
+    }
+
+    private static UnsupportedOperationException readOnly() {
+        return new UnsupportedOperationException("a copy's files change only through replication");
+    }
+
+    /** The disk is only a cache, so nothing waits for it. */
+    @Override
+    public void sync(Collection<String> names) {}
+
+    @Override
+    public void syncMetaData() {}
+
+    @Override
+    public Set<String> getPendingDeletions() {
+        return Set.of();
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,252 @@
+package io.sluice.index.folder;
+
+import io.sluice.shard.IndexFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one shard, and the one place that deletes them. A file stays while it is <i>pinned</i> by a reader, a
+ * writer, a capture or a download, or <i>kept</i> because replication asked for it since the last {@link #keepOnly}.
+ * Once closed it changes nothing on disk, so that another instance may take the folder while old searches finish.
+ */
+public final class ShardFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardFolder.class);
+    private static final long SLOW_TO_FREE_BYTES = 16 << 20;
+    private static final long GROUPED_FILE_BYTES = 512 << 10;
+    private static final int FILES_PER_GROUP = 8;
+
+    private final AtomicLong groupedFiles = new AtomicLong();
+    private final Path path;
+    private final Executor releaser;
+    private final MMapDirectory mapped;
+    private final MMapDirectory mappedForSearches;
+    private final Map<String, WholeFile> whole = new ConcurrentHashMap<>();
+    /** On disk but not known to be whole: being written, partly downloaded, or left by an earlier process. */
+    private final Set<String> unproven = new HashSet<>();
+
+    private final Map<String, Integer> pins = new HashMap<>();
+    private final Set<String> kept = new HashSet<>();
+    private volatile boolean closed;
+
+    public ShardFolder(Path path, Executor releaser) throws IOException {
+        this.path = path;
+        this.releaser = releaser;
+        this.mapped = new MMapDirectory(path, NoLockFactory.INSTANCE);
+        mapped.setPreload(MMapDirectory.PRELOAD_HINT);
+        mapped.setGroupingFunction(this::mappingGroup);
+        this.mappedForSearches = new MMapDirectory(path, NoLockFactory.INSTANCE);
+        mappedForSearches.setPreload(MMapDirectory.PRELOAD_HINT);
+        mappedForSearches.setGroupingFunction(MMapDirectory.NO_GROUPING);
+        mappedForSearches.setReadAdvice(MMapDirectory.ADVISE_BY_CONTEXT);
+        Set<String> names = Set.of(mapped.listAll());
+        for (String name : names) {
+            if (!name.endsWith(FileStamp.RECORD_SUFFIX) && !name.endsWith(StripeProgress.RECORD_SUFFIX))
+                unproven.add(name);
+            else if (!names.contains(name.substring(0, name.lastIndexOf('.')))) Files.delete(path.resolve(name));
+        }
+        kept.addAll(unproven);
+    }
+
+    /**
+     * Unmapping stops every thread of the process in turn, so a few successive flushes, which one merge will replace,
+     * are unmapped together. A group holds its closed mappings until the last closes, so larger files are in none.
+     */
+    private Optional<String> mappingGroup(String name) {
+        WholeFile file = whole.get(name);
+        if (file == null || file.file.length() > GROUPED_FILE_BYTES || !name.endsWith(SegmentFiles.DATA))
+            return Optional.empty();
+        return Optional.of(Long.toString(groupedFiles.getAndIncrement() / FILES_PER_GROUP));
+    }
+
+    Path pathOf(String name) {
+        return path.resolve(name);
+    }
+
+    Collection<WholeFile> wholeFiles() {
+        return whole.values();
+    }
+
+    public WholeFile require(String name) throws NoSuchFileException {
+        WholeFile found = whole.get(name);
+        if (found == null) throw new NoSuchFileException(pathOf(name).toString());
+        return found;
+    }
+
+    boolean isWhole(IndexFile file) {
+        WholeFile found = whole.get(file.name());
+        return found != null && found.file.equals(file);
+    }
+
+    /** Whether the file is whole. If so, it is kept. */
+    synchronized boolean keepIfWhole(IndexFile file) {
+        if (!isWhole(file)) return false;
+        kept.add(file.name());
+        return true;
+    }
+
+    synchronized boolean isKept(String name) {
+        return kept.contains(name);
+    }
+
+    public synchronized void keep(String name) {
+        kept.add(name);
+    }
+
+    synchronized boolean isUnproven(String name) {
+        return unproven.contains(name);
+    }
+
+    public IndexInput openInput(String name, IOContext context) throws IOException {
+        require(name);
+        return mapped.openInput(name, context);
+    }
+
+    /**
+     * For a reader that never merges. A hit that is not in memory then costs its own pages, where the kernel would read megabytes
+     * around it and push out as much.
+     */
+    IndexInput openForSearches(String name, IOContext context) throws IOException {
+        return (require(name).file.length() > GROUPED_FILE_BYTES ? mappedForSearches : mapped).openInput(name, context);
+    }
+
+    /** Opens a file that the caller has pinned, to write it or to go on writing it. */
+    public synchronized FileChannel openForWriting(String name) throws IOException {
+        ensureOpen();
+        if (whole.containsKey(name)) discard(name);
+        unproven.add(name);
+        return FileChannel.open(
+                pathOf(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    /** Declares a file on disk whole. */
+    public synchronized WholeFile markWhole(IndexFile file) throws IOException {
+        ensureOpen();
+        Path filePath = pathOf(file.name());
+        WholeFile added = new WholeFile(file, filePath, FileStamp.of(filePath));
+        unproven.remove(file.name());
+        whole.put(file.name(), added);
+        return added;
+    }
+
+    public synchronized void pin(String name) {
+        pins.merge(name, 1, Integer::sum);
+    }
+
+    public synchronized void unpin(String name) {
+        if (pins.merge(name, -1, (count, change) -> count == 1 ? null : count + change) == null
+                && !kept.contains(name)) {
+            discard(name);
+        }
+    }
+
+    /** Pins whole files, all or none. Running the result unpins them, and running it again does nothing. */
+    public synchronized Runnable pinWhole(List<IndexFile> files) throws IOException {
+        ensureOpen();
+        for (IndexFile file : files) {
+            if (!isWhole(file))
+                throw new NoSuchFileException(pathOf(file.name()).toString());
+        }
+        for (IndexFile file : files) pin(file.name());
+        AtomicBoolean released = new AtomicBoolean();
+        return () -> {
+            if (!released.getAndSet(true)) unpinAll(files);
+        };
+    }
+
+    private synchronized void unpinAll(List<IndexFile> files) {
+        for (IndexFile file : files) unpin(file.name());
+    }
+
+    public synchronized void keepOnly(Set<String> names) {
+        for (Iterator<String> each = kept.iterator(); each.hasNext(); ) {
+            String name = each.next();
+            if (names.contains(name)) continue;
+            each.remove();
+            if (!pins.containsKey(name)) discard(name);
+        }
+        kept.addAll(names);
+    }
+
+    /** Deletes a file that turned out bad, unless it has been deleted or replaced since. */
+    synchronized boolean discardDamaged(WholeFile file) {
+        if (!file.equals(whole.get(file.file.name()))) return false;
+        discard(file.file.name());
+        return true;
+    }
+
+    /** Writes the record that lets a restart trust a synced file, unless the file is gone. */
+    synchronized void record(WholeFile file, FileStamp stamp) throws IOException {
+        if (!file.equals(whole.get(file.file.name()))) return;
+        stamp.record(file.path, file.file);
+        file.recorded = true;
+    }
+
+    /** Notes how far a download with holes has come, so that the next process can go on with it. */
+    synchronized void recordProgress(String name, List<StripeProgress> stripes) throws IOException {
+        if (closed) return;
+        Files.write(
+                StripeProgress.recordOf(pathOf(name)),
+                StripeProgress.encode(stripes),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+    }
+
+    /** Deletes a file whoever holds it. Readers that have it open are not disturbed. */
+    public synchronized void discard(String name) {
+        WholeFile removed = whole.remove(name);
+        if ((!unproven.remove(name) && removed == null) || closed) return;
+        Path file = pathOf(name);
+        try {
+            if (removed == null || removed.recorded) Files.deleteIfExists(FileStamp.recordOf(file));
+            if (removed == null) Files.deleteIfExists(StripeProgress.recordOf(file));
+            if (removed != null && removed.file.length() < SLOW_TO_FREE_BYTES) Files.delete(file);
+            else deleteAndFreeLater(file);
+        } catch (NoSuchFileException e) {
+            LOG.debug("{} was gone already", file);
+        } catch (IOException e) {
+            LOG.warn("cannot delete {}; the next start will try again", file, e);
+        }
+    }
+
+    /** The kernel frees a file's blocks at its last close, so an open channel moves that work off this lock. */
+    private void deleteAndFreeLater(Path file) throws IOException {
+        FileChannel lastUser = FileChannel.open(file);
+        try {
+            Files.delete(file);
+        } finally {
+            releaser.execute(() -> IOUtils.closeWhileHandlingException(lastUser));
+        }
+    }
+
+    void ensureOpen() throws IOException {
+        if (closed) throw new IOException("the shard in " + path + " is closed");
+    }
+
+    public synchronized void close() {
+        closed = true;
+        whole.clear();
+    }
+}

@@ -1,0 +1,56 @@
+package io.sluice.index.folder;
+
+import io.sluice.shard.IndexFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.zip.CRC32C;
+
+/** A local file that has the bytes its {@link IndexFile} describes, and what the audit still owes it. */
+public final class WholeFile {
+    private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
+
+    public final IndexFile file;
+    final Path path;
+    /** As of the last time that the bytes were known to be right. */
+    volatile FileStamp stamp;
+
+    volatile boolean recorded;
+    volatile boolean needsChecksum;
+
+    WholeFile(IndexFile file, Path path, FileStamp stamp) {
+        this.file = file;
+        this.path = path;
+        this.stamp = stamp;
+    }
+
+    /** Reads the whole file. */
+    static boolean matches(Path path, IndexFile file) throws IOException {
+        return matches(path, file, Duration.ZERO);
+    }
+
+    /** Reads the whole file, with a pause after each 256 KiB. */
+    static boolean matches(Path path, IndexFile file, Duration pause) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            return channel.size() == file.length()
+                    && (int) checksumOf(channel, 0, file.length(), pause).getValue() == file.checksum();
+        }
+    }
+
+    /** The running checksum of a range of a file. */
+    static CRC32C checksumOf(FileChannel channel, long start, long end, Duration pause) throws IOException {
+        CRC32C checksum = new CRC32C();
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(end - start, CHECKSUM_BUFFER_BYTES));
+        for (long position = start; position < end; position += buffer.limit()) {
+            buffer.clear().limit((int) Math.min(buffer.capacity(), end - position));
+            if (channel.read(buffer, position) < 0) throw new EOFException("the file shrank while it was checked");
+            checksum.update(buffer.flip());
+            LockSupport.parkNanos(pause.toNanos());
+        }
+        return checksum;
+    }
+}

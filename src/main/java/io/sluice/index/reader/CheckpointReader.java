@@ -1,0 +1,123 @@
+package io.sluice.index.reader;
+
+import io.sluice.index.folder.ShardFolder;
+import io.sluice.shard.Snapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexCommit;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The reader of one snapshot. It never reopens: the next snapshot gets its own, which shares what is unchanged. */
+public final class CheckpointReader extends DirectoryReader {
+    private final List<LiveSegment> segments;
+    private final Runnable unpinFiles;
+
+    private CheckpointReader(Directory directory, List<LiveSegment> segments, Runnable unpinFiles) throws IOException {
+        super(directory, segments.toArray(LeafReader[]::new), null);
+        this.segments = segments;
+        this.unpinFiles = unpinFiles;
+    }
+
+    /** The caller holds {@code previous} open during the call. */
+    public static CheckpointReader open(
+            Snapshot snapshot, @Nullable CheckpointReader previous, ShardFolder folder, SegmentCores cores)
+            throws IOException {
+        Map<String, LiveSegment> reusable = new HashMap<>();
+        if (previous != null) {
+            for (LiveSegment segment : previous.segments)
+                reusable.put(segment.state().name(), segment);
+        }
+        Runnable unpinFiles = folder.pinWhole(snapshot.files());
+        List<LiveSegment> segments = new ArrayList<>();
+        try {
+            for (ReaderState.Segment state :
+                    ReaderState.decode(snapshot.readerState()).segments()) {
+                segments.add(LiveSegment.open(state, reusable.get(state.name()), cores));
+            }
+            return new CheckpointReader(cores.directory(), segments, unpinFiles);
+        } catch (IOException | RuntimeException e) {
+            release(segments, unpinFiles);
+            throw e;
+        }
+    }
+
+    private static void release(List<LiveSegment> segments, Runnable unpinFiles) throws IOException {
+        try {
+            IOUtils.applyToAll(segments, LiveSegment::decRef);
+        } finally {
+            unpinFiles.run();
+        }
+    }
+
+    public List<LiveSegment> segments() {
+        return segments;
+    }
+
+    @Override
+    protected void doClose() throws IOException {
+        release(segments, unpinFiles);
+    }
+
+    @Override
+    public @Nullable CacheHelper getReaderCacheHelper() {
+        return null;
+    }
+
+    @Override
+    public long getVersion() {
+        throw hasNoCommit();
+    }
+
+    @Override
+    public boolean isCurrent() {
+        throw hasNoCommit();
+    }
+
+    @Override
+    public IndexCommit getIndexCommit() {
+        throw hasNoCommit();
+    }
+
+    @Override
+    protected DirectoryReader doOpenIfChanged() {
+        throw hasNoCommit();
+    }
+
+    @Override
+    protected DirectoryReader doOpenIfChanged(ExecutorService executor) {
+        throw hasNoCommit();
+    }
+
+    @Override
+    protected DirectoryReader doOpenIfChanged(IndexCommit commit) {
+        throw hasNoCommit();
+    }
+
+    @Override
+    protected DirectoryReader doOpenIfChanged(IndexCommit commit, ExecutorService executor) {
+        throw hasNoCommit();
+    }
+
+    @Override
+    protected DirectoryReader doOpenIfChanged(IndexWriter writer, boolean applyAllDeletes) {
+        throw hasNoCommit();
+    }
+
+    @Override
+    protected DirectoryReader doOpenIfChanged(IndexWriter writer, boolean applyAllDeletes, ExecutorService executor) {
+        throw hasNoCommit();
+    }
+
+    private static UnsupportedOperationException hasNoCommit() {
+        return new UnsupportedOperationException("a checkpoint's reader has no Lucene commit and never reopens");
+    }
+}

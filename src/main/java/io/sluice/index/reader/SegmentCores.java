@@ -1,0 +1,115 @@
+package io.sluice.index.reader;
+
+import io.sluice.index.codec.SluiceCodec;
+import io.sluice.index.folder.FolderDirectory;
+import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.folder.ShardFolder;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.index.SegmentInfo;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.StandardDirectoryReader;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds or opens the reader of a segment, so that a copy and a primary on one node, and one checkpoint and the next,
+ * share its mapping and its caches. It holds a reference only to segments that are warmed ahead of their checkpoint.
+ */
+public final class SegmentCores {
+    private final Directory directory;
+    private final Directory pagingDirectory;
+    private final Map<String, SegmentReader> known = new HashMap<>();
+    private final Map<String, SegmentReader> warmed = new HashMap<>();
+    private boolean closed;
+
+    public SegmentCores(ShardFolder folder) {
+        this.directory = new FolderDirectory(folder, false);
+        this.pagingDirectory = new FolderDirectory(folder, true);
+    }
+
+    /** Reads a segment's description. Its id is in the file's header, which the file's checksum vouches for. */
+    public static SegmentInfo readInfo(Directory directory, String segment) throws IOException {
+        byte[] id = new byte[StringHelper.ID_LENGTH];
+        try (IndexInput in = directory.openInput(segment + SegmentFiles.INFO, IOContext.READONCE)) {
+            byte[] header = CodecUtil.readIndexHeader(in);
+            // The header ends with the id and the length of an empty suffix.
+            System.arraycopy(header, header.length - 1 - id.length, id, 0, id.length);
+        }
+        SegmentInfo info = SluiceCodec.INSTANCE.segmentInfoFormat().read(directory, segment, id, IOContext.READONCE);
+        info.setCodec(SluiceCodec.INSTANCE);
+        return info;
+    }
+
+    Directory directory() {
+        return directory;
+    }
+
+    /** The caller gives the reference back with {@code decRef}. */
+    SegmentReader acquire(String segment) throws IOException {
+        return acquire(segment, directory);
+    }
+
+    private SegmentReader acquire(String segment, Directory from) throws IOException {
+        SegmentReader shared = tryShare(segment);
+        if (shared != null) return shared;
+        SegmentInfos alone = new SegmentInfos(ReaderState.LUCENE_MAJOR);
+        alone.add(new SegmentCommitInfo(readInfo(from, segment), 0, 0, -1, -1, -1, null));
+        try (DirectoryReader parent = StandardDirectoryReader.open(from, alone, List.of(), null, null)) {
+            SegmentReader opened = (SegmentReader) parent.leaves().getFirst().reader();
+            opened.incRef();
+            offer(List.of(opened));
+            return opened;
+        }
+    }
+
+    private synchronized @Nullable SegmentReader tryShare(String segment) {
+        SegmentReader reader = known.get(segment);
+        return reader != null && reader.tryIncRef() ? reader : null;
+    }
+
+    /** Lets others share these readers for as long as they stay open. */
+    public synchronized void offer(List<SegmentReader> readers) {
+        known.values().removeIf(reader -> reader.getRefCount() == 0);
+        for (SegmentReader reader : readers) known.putIfAbsent(reader.getSegmentName(), reader);
+    }
+
+    public void warm(String segment) throws IOException {
+        SegmentReader reader = acquire(segment, pagingDirectory);
+        if (!holdWarm(segment, reader)) reader.decRef();
+    }
+
+    private synchronized boolean holdWarm(String segment, SegmentReader reader) {
+        return !closed && warmed.putIfAbsent(segment, reader) == null;
+    }
+
+    /** Forgets the warmed segments whose files are not named, and returns their references. */
+    public synchronized List<SegmentReader> keepOnly(Set<String> fileNames) {
+        List<SegmentReader> dropped = warmed.values().stream()
+                .filter(reader -> !fileNames.contains(reader.getSegmentName() + SegmentFiles.DATA))
+                .toList();
+        for (SegmentReader reader : dropped) warmed.remove(reader.getSegmentName());
+        return dropped;
+    }
+
+    /** Shares nothing opened so far, and returns the references that it held. */
+    public synchronized List<SegmentReader> forgetAll() {
+        known.clear();
+        return keepOnly(Set.of());
+    }
+
+    public synchronized List<SegmentReader> close() {
+        closed = true;
+        return forgetAll();
+    }
+}

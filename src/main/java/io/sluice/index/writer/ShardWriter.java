@@ -1,0 +1,278 @@
+package io.sluice.index.writer;
+
+import io.sluice.index.codec.SluiceCodec;
+import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.StoredDocument;
+import io.sluice.index.folder.FileAudit;
+import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.folder.ShardFolder;
+import io.sluice.index.reader.CheckpointReader;
+import io.sluice.index.reader.ReaderState;
+import io.sluice.index.reader.SegmentCores;
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.PrimaryLink;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index of one primary for one term. It knows documents and files; versions, the log and the documents written
+ * since the last flush are its caller's. Any thread may call it. A failure that breaks the index is thrown and also
+ * reported to {@link PrimaryLink#fail}.
+ */
+public final class ShardWriter implements Closeable {
+    private static final double RAM_BUFFER_MB = 64;
+
+    private final Home home;
+    private final PrimaryLink link;
+    private final WriterDirectory directory;
+    private final ShardMerges merges;
+    private final DeleteTracker deletes;
+    private final IndexWriter writer;
+    private final AtomicBoolean ended = new AtomicBoolean();
+    private volatile boolean mergedSinceCapture;
+
+    private DirectoryReader reader;
+    private IdLookup lookup;
+    /** The last capture's files stay until the next, so that the copy beside this writer need not download them. */
+    private Runnable unpinLastCapture = () -> {};
+
+    private boolean closed;
+
+    /** What a writer shares with its storage. */
+    public record Home(
+            ShardFolder folder, SegmentCores cores, FileAudit audit, MergeLanes mergeLanes, long maxSegmentBytes) {}
+
+    /** Everything written before it was taken. Its files stay readable until it is released. */
+    public record Capture(List<IndexFile> files, byte[] readerState, Runnable release) {}
+
+    public ShardWriter(long term, CheckpointReader base, Analyzer analyzer, PrimaryLink link, Home home)
+            throws IOException {
+        this.home = home;
+        this.link = link;
+        this.directory = new WriterDirectory(home.folder());
+        this.merges = new ShardMerges(home, link, this::fail);
+        this.deletes = new DeleteTracker(directory, term, base.segments());
+        IndexWriter opened = null;
+        try {
+            Promotion.commit(term, base.segments(), directory);
+            opened = new Writer(configure(analyzer));
+            this.writer = opened;
+            // Deletes are applied but not written: they leave as doc ids.
+            this.reader = DirectoryReader.open(writer, true, false);
+            this.lookup = new IdLookup(segmentsOf(reader), null);
+        } catch (IOException | RuntimeException e) {
+            abandonMerges();
+            IOUtils.closeWhileHandlingException(opened, directory);
+            throw e;
+        }
+    }
+
+    private IndexWriterConfig configure(Analyzer analyzer) {
+        IndexWriterConfig config = new IndexWriterConfig(analyzer)
+                .setOpenMode(IndexWriterConfig.OpenMode.APPEND)
+                .setIndexDeletionPolicy(Promotion.KEEP_NO_COMMIT)
+                .setCommitOnClose(false)
+                .setCodec(SluiceCodec.INSTANCE)
+                .setIndexSort(MetadataFields.ORDER)
+                .setUseCompoundFile(true)
+                .setRAMBufferSizeMB(RAM_BUFFER_MB)
+                .setMergePolicy(ShardMerges.policy(home.maxSegmentBytes()))
+                .setMergeScheduler(merges)
+                .setMaxFullFlushMergeWaitMillis(0);
+        return config.setMergedSegmentWarmer(merges);
+    }
+
+    private static List<SegmentReader> segmentsOf(DirectoryReader reader) {
+        return reader.leaves().stream()
+                .map(leaf -> (SegmentReader) leaf.reader())
+                .toList();
+    }
+
+    /**
+     * Adds a document in place of any with its id.
+     *
+     * @param knownNew whether the id is certainly absent, flushed or not, which saves a search of every segment
+     * @throws IllegalArgumentException if Lucene refuses a field. The document before it stays.
+     */
+    public void put(
+            String id,
+            @Nullable String routing,
+            long version,
+            long seqNo,
+            long primaryTerm,
+            byte[] source,
+            List<? extends IndexableField> fields,
+            boolean knownNew)
+            throws IOException {
+        var document = new StoredDocument(id, routing, version, seqNo, primaryTerm, source);
+        Term replaced = knownNew ? null : new Term(MetadataFields.ID, id);
+        change(() -> writer.updateDocument(replaced, MetadataFields.withMetadata(document, fields)));
+    }
+
+    public void delete(String id) throws IOException {
+        change(() -> writer.deleteDocuments(new Term(MetadataFields.ID, id)));
+    }
+
+    private void change(IORunnable change) throws IOException {
+        ensureOpen();
+        try {
+            change.run();
+        } catch (IOException | RuntimeException | Error e) {
+            Throwable tragedy = writer.getTragicException();
+            if (tragedy == null) throw e;
+            fail(tragedy);
+            // Whatever its type, this must not pass for the refusal of one document.
+            throw new IOException("the shard's writer failed", e);
+        }
+    }
+
+    /** The document as of the last flush or capture, or null if there was none. */
+    public synchronized @Nullable StoredDocument lookup(String id, boolean withSource) throws IOException {
+        ensureOpen();
+        try {
+            return lookup.find(id, withSource);
+        } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    /** Shows everything written so far to {@link #lookup}, and frees the memory that it took. */
+    public synchronized void flush() throws IOException {
+        ensureOpen();
+        try {
+            DirectoryReader next = DirectoryReader.openIfChanged(reader, writer, true);
+            if (next == null) return;
+            DirectoryReader old = reader;
+            reader = next;
+            try (old) {
+                lookup = new IdLookup(segmentsOf(next), lookup);
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    /** Flushes, and describes the result. */
+    public synchronized Capture capture() throws IOException {
+        mergedSinceCapture = false;
+        flush();
+        try {
+            List<SegmentReader> segments = segmentsOf(reader);
+            ReaderState state = deletes.describe(segments);
+            List<IndexFile> files = filesOf(state);
+            home.cores().offer(segments);
+            Runnable unpinOlder = unpinLastCapture;
+            unpinLastCapture = home.folder().pinWhole(files);
+            unpinOlder.run();
+            return new Capture(files, state.encode(), home.folder().pinWhole(files));
+        } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    private List<IndexFile> filesOf(ReaderState state) throws IOException {
+        List<IndexFile> files = new ArrayList<>();
+        for (ReaderState.Segment segment : state.segments()) {
+            for (String name : SegmentFiles.of(segment.name()))
+                files.add(home.folder().require(name).file);
+            if (segment.bitmap() != null) files.add(home.folder().require(segment.bitmap()).file);
+        }
+        return List.copyOf(files);
+    }
+
+    /** Whether a merge has finished since the last capture began. It does not block. */
+    public boolean changedByMerges() {
+        return mergedSinceCapture;
+    }
+
+    /** The heap that unflushed documents and deletes take. */
+    public long ramBytesUsed() {
+        return writer.ramBytesUsed();
+    }
+
+    /** Returns once the segments so far are merged into at most this many, and admitted. Other calls go on meanwhile. */
+    public void forceMerge(int maxSegments) throws IOException {
+        long dropped = merges.stats().dropped();
+        change(() -> writer.forceMerge(maxSegments, true));
+        finishForcedMerge(dropped);
+    }
+
+    /** Like {@link #forceMerge}, for the segments that have over a tenth of their documents deleted. */
+    public void expungeDeletes() throws IOException {
+        long dropped = merges.stats().dropped();
+        change(() -> writer.forceMergeDeletes(true));
+        finishForcedMerge(dropped);
+    }
+
+    private void finishForcedMerge(long droppedBefore) throws IOException {
+        ensureOpen();
+        // Lucene can wake the caller a moment before it reports the merge's success.
+        mergedSinceCapture = true;
+        if (merges.stats().dropped() > droppedBefore) {
+            throw new IOException("a merged segment could not be stored, so the merge was dropped");
+        }
+    }
+
+    public MergeStats mergeStats() {
+        return merges.stats();
+    }
+
+    /** Reports the first failure that breaks the index. It does not block. */
+    public void fail(Throwable cause) {
+        if (ended.getAndSet(true)) return;
+        abandonMerges();
+        home.audit().doubtAll();
+        link.fail(cause);
+    }
+
+    private void ensureOpen() throws IOException {
+        if (ended.get()) throw new IOException("the shard's writer is closed", writer.getTragicException());
+    }
+
+    private void abandonMerges() {
+        // In this order: Lucene passes over a failed write only in a merge that is marked as aborted.
+        merges.cancel();
+        directory.abandon();
+    }
+
+    /** Abandons merges, and drops every file that no capture, reader or {@code keepOnly} holds. */
+    @Override
+    public void close() throws IOException {
+        ended.set(true);
+        merges.cancel();
+        synchronized (this) {
+            if (closed) return;
+            closed = true;
+            abandonMerges();
+            IOUtils.close(reader, writer::rollback, directory, unpinLastCapture::run);
+        }
+    }
+
+    private final class Writer extends IndexWriter {
+        Writer(IndexWriterConfig config) throws IOException {
+            super(ShardWriter.this.directory, config);
+        }
+
+        @Override
+        protected void mergeSuccess(MergePolicy.OneMerge merge) {
+            if (!merge.isAborted()) mergedSinceCapture = true;
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.sluice.index.writer;
+
+import io.sluice.index.folder.FolderDirectory;
+import io.sluice.index.folder.ShardFolder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.store.ByteBuffersDataInput;
+import org.apache.lucene.store.ByteBuffersIndexInput;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+
+/**
+ * One writer's view of the folder. It lists only the writer's own files, since an IndexWriter deletes whatever it
+ * finds unreferenced, and deleting merely unpins. Small files that are never shipped stay off the disk: the twenty or
+ * so parts of a compound file, Lucene's delete files, and the commit that the writer opens.
+ */
+final class WriterDirectory extends FolderDirectory {
+    private final Set<String> pinned = ConcurrentHashMap.newKeySet();
+    private final Map<String, byte[]> inMemory = new ConcurrentHashMap<>();
+    private final AtomicLong nextTemporary = new AtomicLong();
+    private volatile boolean abandoned;
+
+    WriterDirectory(ShardFolder folder) {
+        super(folder, false);
+    }
+
+    /** Makes a file of the folder one of the writer's. */
+    void adopt(String name) {
+        if (pinned.add(name)) folder.pin(name);
+    }
+
+    /** Fails all further writes, which is what stops a long merge. */
+    void abandon() {
+        abandoned = true;
+    }
+
+    void ensureWritable() throws IOException {
+        if (abandoned) throw new MergePolicy.MergeAbortedException("the writer is closing");
+    }
+
+    FileChannel createOnDisk(String name) throws IOException {
+        adopt(name);
+        folder.discard(name);
+        return folder.openForWriting(name);
+    }
+
+    void keepInMemory(String name, byte[] content) {
+        inMemory.put(name, content);
+    }
+
+    @Override
+    public String[] listAll() {
+        return Stream.concat(pinned.stream(), inMemory.keySet().stream())
+                .sorted()
+                .toArray(String[]::new);
+    }
+
+    @Override
+    public long fileLength(String name) throws IOException {
+        byte[] content = inMemory.get(name);
+        return content == null ? super.fileLength(name) : content.length;
+    }
+
+    @Override
+    public IndexInput openInput(String name, IOContext context) throws IOException {
+        byte[] content = inMemory.get(name);
+        if (content == null) return folder.openInput(name, context);
+        ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+        return new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(buffer)), name);
+    }
+
+    @Override
+    public IndexOutput createOutput(String name, IOContext context) throws IOException {
+        if (pinned.contains(name) || inMemory.containsKey(name)) throw new FileAlreadyExistsException(name);
+        return new SpillingOutput(this, name);
+    }
+
+    @Override
+    public IndexOutput createTempOutput(String prefix, String suffix, IOContext context) throws IOException {
+        return createOutput(getTempFileName(prefix, suffix, nextTemporary.getAndIncrement()), context);
+    }
+
+    /** A missing file is no error: a rollback lets go of the base's files again, long after merges replaced them. */
+    @Override
+    public void deleteFile(String name) {
+        inMemory.remove(name);
+        if (pinned.remove(name)) folder.unpin(name);
+    }
+
+    /** Lucene renames only its commit file, which is small. */
+    @Override
+    public void rename(String source, String target) throws IOException {
+        byte[] content = inMemory.remove(source);
+        if (content == null) throw new NoSuchFileException(source);
+        inMemory.put(target, content);
+    }
+
+    @Override
+    public void close() {
+        abandon();
+        for (String name : listAll()) deleteFile(name);
+    }
+}

@@ -1,0 +1,24 @@
+package io.sluice.write.message;
+
+import io.sluice.common.Decoder;
+import io.sluice.common.Encoder;
+import io.sluice.common.ShardId;
+import io.sluice.transport.Transport;
+
+/**
+ * One attempt at a request. A call between nodes carries a list of these, and is answered with a list of replies.
+ *
+ * @param inDoubt whether an earlier attempt may have arrived somewhere, or may still
+ */
+public record Envelope(ShardId shard, boolean inDoubt, ShardRequest request) {
+    public static final Transport.Action ACTION = new Transport.Action("primary", Transport.Lane.WRITE);
+
+    public static Envelope readFrom(Decoder in) {
+        return new Envelope(ShardId.readFrom(in), in.flag(), ShardRequest.readFrom(in));
+    }
+
+    public void writeTo(Encoder out) {
+        shard.writeTo(out);
+        request.writeTo(out.flag(inDoubt));
+    }
+}

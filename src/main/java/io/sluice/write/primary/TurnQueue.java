@@ -1,0 +1,56 @@
+package io.sluice.write.primary;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts tasks in order, a limited number at a time. It never has more than that in any pool, and goes to the back after
+ * each, so queues that share a pool take turns however long each of them is. Its callers bound it.
+ */
+final class TurnQueue {
+    private final Queue<Task> waiting = new ArrayDeque<>();
+    private int freeSlots;
+
+    private record Task(Executor pool, Runnable work, long queuedNanos) {}
+
+    TurnQueue(int slots) {
+        freeSlots = slots;
+    }
+
+    void submit(Executor pool, Runnable work) {
+        Task task = new Task(pool, work, System.nanoTime());
+        synchronized (this) {
+            if (freeSlots == 0) {
+                waiting.add(task);
+                return;
+            }
+            freeSlots--;
+        }
+        start(task);
+    }
+
+    /** How long the first in line has waited, or zero if none waits. */
+    synchronized Duration delay() {
+        Task first = waiting.peek();
+        return first == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - first.queuedNanos());
+    }
+
+    private void start(Task task) {
+        task.pool().execute(() -> {
+            try {
+                task.work().run();
+            } finally {
+                Task next = finish();
+                if (next != null) start(next);
+            }
+        });
+    }
+
+    private synchronized @Nullable Task finish() {
+        if (waiting.isEmpty()) freeSlots++;
+        return waiting.poll();
+    }
+}

@@ -1,0 +1,103 @@
+package io.sluice.write.primary;
+
+import io.sluice.write.InFlight;
+import io.sluice.write.message.Envelope;
+import io.sluice.write.message.ShardReply;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * A node's threads and request memory for its primaries, shared so that a bulk load into one index leaves some of both
+ * to the others. Thread-safe.
+ */
+final class WriteCapacity implements AutoCloseable {
+    private final int smallThreads;
+    private final int largeThreads;
+    private final long limitBytes;
+    private final ExecutorService small;
+    private final ExecutorService large;
+    private final InFlight node;
+    private final Map<String, Share> shares = new ConcurrentHashMap<>();
+
+    private record Share(InFlight inFlight, ShardQueue.Pools pools) {}
+
+    WriteCapacity(int cores, long heapBytes) {
+        smallThreads = Math.max(2, cores);
+        largeThreads = Math.max(1, cores * 3 / 4);
+        limitBytes = heapBytes / 8;
+        small = pool("write-small-", smallThreads);
+        large = pool("write-large-", largeThreads);
+        node = new InFlight(limitBytes);
+    }
+
+    /** Its queue holds at most one task for each shard. What comes after its shutdown still gets an answer. */
+    private static ExecutorService pool(String name, int threads) {
+        return new ThreadPoolExecutor(
+                threads,
+                threads,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(name, 0).daemon().factory(),
+                (task, _) -> Thread.startVirtualThread(task));
+    }
+
+    ShardQueue.Pools pools(String indexUuid) {
+        return share(indexUuid).pools();
+    }
+
+    /** Runs the work if there is room for the request, and holds that room until the work's future completes. */
+    CompletableFuture<ShardReply> admit(Envelope envelope, Supplier<CompletableFuture<ShardReply>> work) {
+        long cost = envelope.request().costBytes();
+        InFlight index = share(envelope.shard().indexUuid()).inFlight();
+        if (!index.tryAcquire(cost))
+            return CompletableFuture.completedFuture(
+                    new ShardReply.Refused(index.refusal("this index, on the primary's node,")));
+        if (!node.tryAcquire(cost)) {
+            index.release(cost);
+            return CompletableFuture.completedFuture(new ShardReply.Refused(node.refusal("the primary's node")));
+        }
+        return work.get().whenComplete((_, _) -> {
+            node.release(cost);
+            index.release(cost);
+        });
+    }
+
+    void forget(Predicate<String> deletedIndex) {
+        shares.keySet().removeIf(deletedIndex);
+    }
+
+    private Share share(String indexUuid) {
+        return shares.computeIfAbsent(
+                indexUuid,
+                _ -> new Share(
+                        new InFlight(limitBytes / 4 * 3),
+                        new ShardQueue.Pools(
+                                inTurns(small, smallThreads),
+                                inTurns(large, largeThreads),
+                                task -> Thread.ofPlatform()
+                                        .name("write-slow")
+                                        .daemon()
+                                        .start(task))));
+    }
+
+    /** An index may use every thread, and another's task still starts as soon as any of them is free. */
+    private static Executor inTurns(Executor pool, int threads) {
+        TurnQueue queue = new TurnQueue(threads);
+        return task -> queue.submit(pool, task);
+    }
+
+    @Override
+    public void close() {
+        small.shutdown();
+        large.shutdown();
+    }
+}

@@ -1,0 +1,46 @@
+package io.sluice.write.primary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.write.Operations;
+import io.sluice.write.message.Envelope;
+import io.sluice.write.message.ShardReply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardQueueTest {
+    @Test
+    void aPrimaryThatIsFarBehindRefusesUntilItCatchesUp(@TempDir Path folder) throws IOException, InterruptedException {
+        try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30)) {
+            Queue<Runnable> stalled = new ArrayDeque<>();
+            ShardQueue queue = new ShardQueue(
+                    rig.primary, rig.mappings, new ShardQueue.Pools(stalled::add, stalled::add, stalled::add));
+            var running = queue.handle(write(rig, "running"));
+            var waiting = queue.handle(write(rig, "waiting"));
+            Thread.sleep(5_100);
+
+            assertThat(queue.handle(write(rig, "refused")))
+                    .isCompletedWithValueMatching(ShardReply.Refused.class::isInstance);
+
+            runAll(stalled);
+            CompletableFuture<ShardReply> later = queue.handle(write(rig, "later"));
+            runAll(stalled);
+            assertThat(ShardRig.outcomes(running)).containsExactly("CREATED v1 s0 t1");
+            assertThat(ShardRig.outcomes(waiting)).containsExactly("CREATED v1 s1 t1");
+            assertThat(ShardRig.outcomes(later)).containsExactly("CREATED v1 s2 t1");
+        }
+    }
+
+    private static Envelope write(ShardRig rig, String id) {
+        return new Envelope(rig.catalog.index().shard(0), false, rig.batch(Operations.index(id, "{}")));
+    }
+
+    private static void runAll(Queue<Runnable> tasks) {
+        while (!tasks.isEmpty()) tasks.remove().run();
+    }
+}

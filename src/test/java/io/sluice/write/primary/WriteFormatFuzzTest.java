@@ -1,0 +1,40 @@
+package io.sluice.write.primary;
+
+import io.sluice.format.Fuzzer;
+import io.sluice.format.KeptBucket;
+import io.sluice.format.LogSlot;
+import io.sluice.format.Manifest;
+import io.sluice.shard.Snapshot;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WriteFormatFuzzTest {
+    @Test
+    void logRecords() throws IOException {
+        List<byte[]> records = KeptBucket.load()
+                .matching(".*/log/.*")
+                .flatMap(slot -> LogSlot.decode(slot).items().stream())
+                .map(LogSlot.Item::payload)
+                .toList();
+        Fuzzer.run(records, bytes -> {
+            LogRecord record = LogRecord.parse(bytes);
+            Receipts receipts = new Receipts();
+            receipts.add(record.stamp(), record.receipt(), 0);
+            receipts.find(record.stamp());
+        });
+    }
+
+    @Test
+    void writerStates() throws IOException {
+        Fuzzer.run(
+                KeptBucket.load().manifests().stream()
+                        .map(Manifest::writerState)
+                        .toList(),
+                bytes -> {
+                    Ledger ledger = new Ledger(new Snapshot(List.of(), new byte[0], bytes, 0, 0), 0);
+                    ledger.expire(Receipts.KEEP_RECEIPT_MILLIS);
+                    ledger.writerState(Receipts.KEEP_RECEIPT_MILLIS);
+                });
+    }
+}
