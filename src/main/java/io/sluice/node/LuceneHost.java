@@ -77,6 +77,11 @@ final class LuceneHost implements ShardHost {
     }
 
     @Override
+    public boolean isDeleted(ShardId shard) {
+        return catalog.current().deleted().contains(shard);
+    }
+
+    @Override
     public long refreshIntervalMillis(ShardId shard) {
         IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
         return index == null ? DEFAULT_REFRESH_MILLIS : index.refreshMillis();

@@ -15,6 +15,7 @@ import io.sluice.replication.publish.Writer;
 import io.sluice.replication.takeover.Takeover;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -113,7 +114,7 @@ final class PrimaryRole implements Takeover.Order {
                     return claimant.id();
                 },
                 this);
-        Owner owner = won.owner();
+        Owner owner = won.owner().value();
         highestTerm = owner.term();
         if (owner.isTombstone()) throw new CancellationException("its index is deleted");
         LOG.info(
@@ -121,11 +122,22 @@ final class PrimaryRole implements Takeover.Order {
                 shard,
                 owner.term(),
                 won.records().size());
+        if (!loadAndHold(owner, won.records())) takeover.retireUnopened(shard, won.owner());
+    }
+
+    /** Returns false if the index was deleted before the primary opened. */
+    private boolean loadAndHold(Owner owner, List<byte[]> records) {
         Copy copy = copy();
-        Manifest base = copy.prepareForPromotion(owner.base().checkpoint(), () -> order() != null);
+        Manifest base;
         try {
-            Objects.requireNonNull(claimant)
-                    .hold(new Claim(shard, owner.term(), owner.base(), base, copy.storage(), won.records()), opened -> {
+            base = copy.prepareForPromotion(owner.base().checkpoint(), () -> order() != null);
+        } catch (RuntimeException e) {
+            if (node.host().isDeleted(shard)) return false;
+            throw e;
+        }
+        try {
+            return Objects.requireNonNull(claimant)
+                    .hold(new Claim(shard, owner.term(), owner.base(), base, copy.storage(), records), opened -> {
                         tenure = opened;
                         onLayout();
                     });

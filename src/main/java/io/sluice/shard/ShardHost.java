@@ -22,6 +22,9 @@ public interface ShardHost {
     Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
             throws IOException;
 
+    /** Whether the shard's index is known to be deleted, which is final. It does not block. */
+    boolean isDeleted(ShardId shard);
+
     /** How often the shard publishes, in milliseconds, or -1 for only on request. It does not block. */
     long refreshIntervalMillis(ShardId shard);
 }

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: its disk, and the production replication code of the process that now runs on it. */
@@ -28,19 +30,28 @@ final class SimNode {
     private final SimBucket bucket;
     private final SimNetwork network;
     private final Promises promises;
+    private final Predicate<ShardId> deleted;
     private final SimStore.Faults storeFaults = new SimStore.Faults();
     private SortedMap<ShardId, ModelStorage.Folder> disk = new TreeMap<>();
     private SortedMap<ShardId, ModelStorage.Folder> backup = new TreeMap<>();
     private long diskFullUntil;
     private Run run;
 
-    SimNode(World world, String name, Settings settings, SimBucket bucket, SimNetwork network, Promises promises) {
+    SimNode(
+            World world,
+            String name,
+            Settings settings,
+            SimBucket bucket,
+            SimNetwork network,
+            Promises promises,
+            Predicate<ShardId> deleted) {
         this.world = world;
         this.name = name;
         this.settings = settings;
         this.bucket = bucket;
         this.network = network;
         this.promises = promises;
+        this.deleted = deleted;
         this.run = new Run();
     }
 
@@ -124,12 +135,20 @@ final class SimNode {
         }
 
         @Override
-        public void requireMapping(ShardId shard, long mappingVersion) {}
+        public void requireMapping(ShardId shard, long mappingVersion) {
+            if (isDeleted(shard)) throw new CancellationException("the index of " + shard + " is deleted");
+        }
+
+        @Override
+        public boolean isDeleted(ShardId shard) {
+            return deleted.test(shard);
+        }
 
         @Override
         public Primary promote(
                 ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
                 throws IOException {
+            requireMapping(shard, 0);
             ModelPrimary primary = new ModelPrimary(storages.get(shard), term, base, records, link);
             primaries.put(shard, primary);
             return primary;

@@ -47,7 +47,7 @@ final class Simulation {
                 world.pick(List.of(8L, 60L, 1L << 20)),
                 world.pick(List.of(200L, 1L << 20)));
         for (int i = world.random().nextInt(2, 6); i > 0; i--)
-            nodes.add(new SimNode(world, "node" + i, settings, bucket, network, promises));
+            nodes.add(new SimNode(world, "node" + i, settings, bucket, network, promises, this::isDeleted));
         controller = new SimController(world, nodes, shards);
         clients = new Clients(world, nodes, promises, world.pick(List.of(0.0, 0.05, 0.3)));
         nemesis = new Nemesis(world, nodes, network, controller);
@@ -107,10 +107,12 @@ final class Simulation {
                 && remainingShards().stream().allMatch(this::isEverywhere);
     }
 
+    private boolean isDeleted(ShardId shard) {
+        return controller.deleted().contains(shard);
+    }
+
     private List<ShardId> remainingShards() {
-        return shards.stream()
-                .filter(shard -> !controller.deleted().contains(shard))
-                .toList();
+        return shards.stream().filter(shard -> !isDeleted(shard)).toList();
     }
 
     private boolean isEverywhere(ShardId shard) {

@@ -95,10 +95,13 @@ public final class Writer {
     }
 
     /**
-     * Holds a claimed shard until it is released. Throws {@link CancellationException} if the writer ends first, and
-     * anything else if this shard's disk or index failed. {@code onOpen} is told of the tenure before it starts.
+     * Holds a claimed shard until it is released or the writer ends. Throws {@link CancellationException} if the writer
+     * has ended already, and anything else if this shard's disk or index failed. {@code onOpen} is told of the tenure
+     * before it starts.
+     *
+     * @return false if the index was deleted before its primary opened, which leaves the other shards as they were
      */
-    public void hold(Claim claim, Consumer<Tenure> onOpen) {
+    public boolean hold(Claim claim, Consumer<Tenure> onOpen) {
         checkRunning();
         ShardId shard = claim.shard();
         Tenure tenure = new Tenure(node, this, claim);
@@ -106,15 +109,8 @@ public final class Writer {
         onOpen.accept(tenure);
         Primary primary = null;
         try {
-            Snapshot base = claim.manifest() == null ? null : claim.manifest().snapshot();
-            primary = node.fibers()
-                    .call(() -> node.host()
-                            .promote(
-                                    shard,
-                                    claim.term(),
-                                    base,
-                                    claim.records(),
-                                    new TenureLink(node.fibers(), this, tenure)));
+            primary = promote(claim, tenure);
+            if (primary == null) return false;
             claim.records().clear();
             tenure.run(primary);
             cleanup.onReleased(tenure);
@@ -129,6 +125,19 @@ public final class Writer {
         }
         Throwable failure = failures.remove(shard);
         if (failure != null) throw new IllegalStateException("the primary of " + shard + " failed", failure);
+        return true;
+    }
+
+    private @Nullable Primary promote(Claim claim, Tenure tenure) {
+        Snapshot base = claim.manifest() == null ? null : claim.manifest().snapshot();
+        TenureLink link = new TenureLink(node.fibers(), this, tenure);
+        try {
+            return node.fibers()
+                    .call(() -> node.host().promote(claim.shard(), claim.term(), base, claim.records(), link));
+        } catch (RuntimeException e) {
+            if (node.host().isDeleted(claim.shard())) return null;
+            throw e;
+        }
     }
 
     /** Stops acknowledging and publishing. The head stays as it is, for the next owner to seal. */

@@ -30,7 +30,7 @@ public final class Takeover {
     private static final long RELEASE_PATIENCE_MILLIS = 10_000;
 
     /** The new owner record, and the log records to replay on top of its base. */
-    public record Won(Owner owner, List<byte[]> records) {}
+    public record Won(Stored<Owner> owner, List<byte[]> records) {}
 
     /** What the controller wants of this takeover. It is asked again before each step that cannot be undone. */
     public interface Order {
@@ -65,26 +65,41 @@ public final class Takeover {
         Stored<Owner> present = Stored.owner(requests, shard);
         while (true) {
             order.check(present == null ? 0 : present.value().term());
-            if (present != null && present.value().isTombstone()) return new Won(present.value(), List.of());
+            if (present != null && present.value().isTombstone()) return new Won(present, List.of());
             long term = present == null ? 1 : present.value().term() + 1;
             Ending ending =
                     present == null ? new Ending(Owner.Base.EMPTY, List.of()) : endTerm(shard, present.value(), order);
+            if (ending == null) {
+                present = Stored.owner(requests, shard);
+                continue;
+            }
             Owner next = new Owner(term, writer.get(), ending.base());
             switch (requests.write(
                     Keys.owner(shard),
                     next.encode(),
                     present == null ? BlobStore.Condition.ABSENT : present.unchanged())) {
-                case Requests.Outcome.Won _ -> {
-                    return new Won(next, recordsOf(shard, ending));
+                case Requests.Outcome.Won won -> {
+                    return new Won(new Stored<>(next, won.etag()), recordsOf(shard, ending));
                 }
                 case Requests.Outcome.Lost lost -> present = Stored.of(lost.stored(), Owner::decode);
             }
         }
     }
 
+    /**
+     * Ends a term that this node won and has opened no primary in, because its index is deleted. No seal is needed, since
+     * the only writer that could publish in that term is the caller's. A lost write means that another node came first.
+     */
+    public void retireUnopened(ShardId shard, Stored<Owner> own) {
+        Owner tombstone =
+                new Owner(own.value().term() + 1, Owner.TOMBSTONE, own.value().base());
+        requests.write(Keys.owner(shard), tombstone.encode(), own.unchanged());
+    }
+
     private record Ending(Owner.Base base, List<LogSlot.Item> log) {}
 
-    private Ending endTerm(ShardId shard, Owner owner, Order order) {
+    /** Null if the owner record has been replaced meanwhile. */
+    private @Nullable Ending endTerm(ShardId shard, Owner owner, Order order) {
         long deadline = fibers.millis() + RELEASE_PATIENCE_MILLIS;
         while (order.awaitsRelease() && fibers.millis() < deadline) {
             order.awaitNews(RELEASE_POLL_MILLIS);
@@ -92,6 +107,10 @@ public final class Takeover {
             Head.Entry entry = head.entry(shard, owner.term());
             if (entry != null && entry.released()) return new Ending(Owner.Base.of(entry, null), List.of());
             if (head.sealed()) break;
+            // An owner that has published nothing cannot release, but it can retire its own term.
+            if (entry == null
+                    && !owner.equals(Objects.requireNonNull(Stored.owner(requests, shard))
+                            .value())) return null;
             order.check(owner.term());
         }
         Stored<Head> seen = deposing.containsKey(owner.writer()) ? null : Stored.head(requests, owner.writer());

@@ -113,6 +113,11 @@ final class SizedNode implements ShardHost {
     }
 
     @Override
+    public boolean isDeleted(ShardId shard) {
+        return false;
+    }
+
+    @Override
     public long refreshIntervalMillis(ShardId shard) {
         return REFRESH_MILLIS;
     }
