@@ -27,6 +27,8 @@ public record ReaderState(List<Segment> segments) {
     }
 
     /**
+     * One segment and its deletes.
+     *
      * @param deletedCount how many documents the bitmap and the delta delete together
      * @param delta every delete that is not in the bitmap, as {@link DocIdGaps}
      */
