@@ -41,7 +41,7 @@ final class ArchitectureTest {
             entry("write", "catalog cluster index mapping query shard transport"),
             entry("search", "catalog cluster index mapping query runtime shard transport write"),
             entry("rest", "catalog cluster index mapping metrics query runtime search security shard transport write"),
-            entry("warmup", "catalog cluster index mapping rest search shard transport write"),
+            entry("warmup", "catalog cluster index mapping rest search security shard transport write"),
             entry("store", "blob security"),
             entry("launch", "security"),
             entry("client", "launch security"),

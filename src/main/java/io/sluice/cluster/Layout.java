@@ -71,7 +71,8 @@ public record Layout(
      * @param handOver whether to wait for the present owner's release, and not seal its writer. A primary releases a
      *     shard as soon as it sees that it is no longer the one named.
      * @param replicas every other node with a copy, loading or not
-     * @param loading those replicas that have not yet caught up since they were added or their node started
+     * @param loading those replicas that have not yet caught up since they were added or their node started, or that wait
+     *     for that node to warm up
      */
     public record Assignment(
             @Nullable String primary,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedShards shards with a folder on its disk, assigned or not
  * @param requestsPerSecond its store requests over the last few seconds
  * @param requestShare the store requests a second that the controller lets it use
+ * @param warmth the percentage of its copies for which it wants searches. It rises from 0 to {@link #WARM} after a start
  */
 public record NodeStatus(
         long storeFailingMillis,
@@ -21,7 +22,9 @@ public record NodeStatus(
         double requestShare,
         List<ShardId> storedShards,
         List<CopyStatus> copies,
-        List<PrimaryStatus> primaries) {
+        List<PrimaryStatus> primaries,
+        int warmth) {
+    public static final int WARM = 100;
 
     /**
      * One searchable copy; a primary's node has one too.

@@ -40,6 +40,7 @@ import io.sluice.security.Security;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.TcpTransport;
 import io.sluice.transport.Transport.Lane;
+import io.sluice.warmup.SlowStart;
 import io.sluice.warmup.WarmUp;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter;
@@ -86,7 +87,9 @@ final class Node {
         ShardDisk disk = new ShardDisk(options.directory);
         IndexResources resources = new IndexResources();
         S3Settings store = options.store.toSettings(options.name, security);
-        WarmUp warmUp = new WarmUp(disk.scratch(), options.warmUpRounds, security != null || store.usesTls());
+        SlowStart slowStart =
+                new SlowStart(options.slowStart, Runtime.getRuntime().availableProcessors());
+        WarmUp warmUp = new WarmUp(disk.scratch(), options.warmUpRounds, slowStart, security, store.usesTls());
 
         BlobStore urgent = new S3BlobStore(store);
         requireAccess(urgent);
@@ -129,7 +132,8 @@ final class Node {
         Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
         fibers.run(replication::start).join();
         fibers.start(storedCatalog::keepFresh);
-        fibers.start(() -> status.keepCurrent(replication, cluster::statusChanged));
+        fibers.start(
+                () -> status.keepCurrent(replication, new Warmth(fibers, cluster, slowStart), cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
         NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);

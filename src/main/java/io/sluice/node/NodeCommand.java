@@ -67,8 +67,14 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--warm-up-rounds",
             description =
-                    "How often to rehearse writes on a scratch shard after starting, so that a failover is quick.")
+                    "How often to rehearse writes and searches on a scratch shard after starting, so that real ones are quick.")
     int warmUpRounds = 64;
+
+    @Option(
+            names = "--slow-start",
+            defaultValue = "60s",
+            description = "The longest that other replicas carry its searches while it warms up. 0s for not at all.")
+    Duration slowStart;
 
     @Mixin
     S3Options store;

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Whether a load balancer should send requests here. A node that has just joined waits until it can answer for each of
- * its shards, from its own copy or another. From then on it stays ready while it is a member: an outage of the store or
+ * Whether a load balancer should send requests here. A node that has just joined waits until each of its copies
+ * serves and is started, which for a cold node takes its slow start. From then on it stays ready while it is a member: an outage of the store or
  * a new index affects every node alike, and taking them all out of the pool would only hide the cluster's own answers.
  */
 final class Readiness {
@@ -51,16 +51,11 @@ final class Readiness {
         return caughtUp;
     }
 
-    /** The layout does not say whether a primary's copy serves, so only replicas count as somewhere else to go. */
     private boolean canAnswer(Layout layout, ShardId shard) {
         Layout.Assignment placed = layout.shards().get(shard);
         if (placed == null || placed.copies().isEmpty()) return false;
         String self = cluster.localNode();
         return !placed.copies().contains(self)
-                || servesHere.test(shard)
-                || placed.replicas().stream()
-                        .anyMatch(node -> !node.equals(self)
-                                && layout.isAlive(node)
-                                && !placed.loading().contains(node));
+                || (servesHere.test(shard) && !placed.loading().contains(self));
     }
 }

@@ -36,7 +36,7 @@ final class StatusBoard {
         this.changed = new Signal(fibers);
         this.disk = DiskState.of(shardDisk);
         this.current =
-                new NodeStatus(0, disk.freeBytes(), disk.totalBytes(), 0, 0, disk.shards(), List.of(), List.of());
+                new NodeStatus(0, disk.freeBytes(), disk.totalBytes(), 0, 0, disk.shards(), List.of(), List.of(), 0);
     }
 
     NodeStatus current() {
@@ -53,13 +53,14 @@ final class StatusBoard {
         disk = DiskState.of(shardDisk);
     }
 
-    void keepCurrent(Replication replication, Runnable tellController) {
+    void keepCurrent(Replication replication, Warmth warmth, Runnable tellController) {
         while (true) {
             changed.await(UPDATE_EVERY_MILLIS);
             boolean tell = urgent;
             urgent = false;
             DiskState now = disk;
             StoreHealth store = bucket.health();
+            List<NodeStatus.CopyStatus> copies = replication.copies();
             current = new NodeStatus(
                     store.failingMillis(),
                     now.freeBytes(),
@@ -67,8 +68,9 @@ final class StatusBoard {
                     store.requestsPerSecond(),
                     bucket.budget().share(),
                     now.shards(),
-                    replication.copies(),
-                    replication.primaries());
+                    copies,
+                    replication.primaries(),
+                    warmth.given(copies));
             if (tell) tellController.run();
             fibers.sleep(MIN_GAP_MILLIS);
         }

@@ -6,6 +6,7 @@ import io.sluice.metrics.RequestMetrics;
 import io.sluice.security.Authenticator;
 import io.sluice.security.Role;
 import io.sluice.security.Security;
+import io.sluice.security.Users;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -54,6 +55,10 @@ public final class RestServer implements AutoCloseable {
         public Options(String host, int port, @Nullable Security security) {
             this(host, port, security, BodyBudget.DEFAULT_LIMIT_BYTES, Duration.ofSeconds(2));
         }
+
+        public Options lingering(Duration time) {
+            return new Options(host, port, security, bodyBudgetBytes, time);
+        }
     }
 
     private final ExecutorService workers = new ThreadPoolExecutor(
@@ -69,7 +74,12 @@ public final class RestServer implements AutoCloseable {
     private final Duration linger;
     private volatile boolean closing;
 
-    private RestServer(Options options, List<Route> routes, PrometheusMeterRegistry registry, BooleanSupplier ready) {
+    private RestServer(
+            Options options,
+            @Nullable Users users,
+            List<Route> routes,
+            PrometheusMeterRegistry registry,
+            BooleanSupplier ready) {
         this.ready = ready;
         this.linger = options.linger();
         Route metrics = Route.named("metrics", Role.READ)
@@ -79,10 +89,9 @@ public final class RestServer implements AutoCloseable {
         Gauge.builder("sluice.http.body.budget.used", budget::usedBytes)
                 .baseUnit("bytes")
                 .register(registry);
-        Security security = options.security();
         services = new Exchange.Services(
                 new Router(Stream.concat(routes.stream(), Stream.of(metrics)).toList()),
-                security == null ? null : new Authenticator(security.users()),
+                users == null ? null : new Authenticator(users),
                 budget,
                 workers,
                 new RequestMetrics(registry));
@@ -96,7 +105,20 @@ public final class RestServer implements AutoCloseable {
     public static RestServer start(
             Vertx vertx, Options options, List<Route> routes, PrometheusMeterRegistry registry, BooleanSupplier ready)
             throws IOException {
-        RestServer server = new RestServer(options, routes, registry, ready);
+        Security security = options.security();
+        return start(vertx, options, security == null ? null : security.users(), routes, registry, ready);
+    }
+
+    /** The same for other users than the security folder's. With none, everybody is an admin. */
+    public static RestServer start(
+            Vertx vertx,
+            Options options,
+            @Nullable Users users,
+            List<Route> routes,
+            PrometheusMeterRegistry registry,
+            BooleanSupplier ready)
+            throws IOException {
+        RestServer server = new RestServer(options, users, routes, registry, ready);
         HttpServerOptions http = httpOptions(options);
         SocketAddress address = options.port() == 0
                 ? SocketAddress.sharedRandomPort(SERVERS.incrementAndGet(), options.host())

@@ -15,6 +15,10 @@ public final class Users {
         this.accounts = accounts;
     }
 
+    public static Users only(String name, Role role, String password) {
+        return new Users(Map.of(name, new Account(role, PasswordHash.of(password))));
+    }
+
     static Users parse(Map<String, String> entries) {
         Map<String, Account> accounts = new HashMap<>();
         entries.forEach((name, value) -> {

@@ -8,25 +8,43 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A cluster in which one node holds one shard for good, and calls only itself. */
+/** A cluster that never changes, in which one node plays two. */
 final class Alone implements ClusterView, Transport {
+    static final String OTHER = "other";
     private static final String NODE = "rehearsal";
 
     private final Layout layout;
     private final Map<Action, Handler> handlers = new ConcurrentHashMap<>();
+    private volatile @Nullable Transport toOther;
 
-    Alone(ShardId shard) {
-        layout = new Layout(
-                1,
-                1,
-                NODE,
-                new TreeMap<>(Map.of(NODE, new Layout.Member(NODE, "", "", "", true, false))),
-                new TreeMap<>(Map.of(shard, new Layout.Assignment(NODE, 0, false, List.of(), List.of()))));
+    /** It holds the written shard. Of the searched ones, every third is only on the other node. */
+    Alone(ShardId written, List<ShardId> searched) {
+        SortedMap<String, Layout.Member> nodes = new TreeMap<>();
+        for (String name : List.of(NODE, OTHER)) nodes.put(name, new Layout.Member(name, "", "", "", true, false));
+        SortedMap<ShardId, Layout.Assignment> shards = new TreeMap<>();
+        shards.put(written, new Layout.Assignment(NODE, 0, false, List.of(), List.of()));
+        for (int i = 0; i < searched.size(); i++) {
+            List<String> replicas = i % 3 == 0 ? List.of() : List.of(NODE);
+            shards.put(searched.get(i), new Layout.Assignment(OTHER, 0, false, replicas, List.of()));
+        }
+        layout = new Layout(1, 1, NODE, nodes, shards);
+    }
+
+    /** From now on, calls to the other node go from the one transport to the other. */
+    void connect(Transport own, Transport other) {
+        handlers.forEach(other::register);
+        toOther = own;
+    }
+
+    void disconnect() {
+        toOther = null;
     }
 
     @Override
@@ -44,6 +62,8 @@ final class Alone implements ClusterView, Transport {
 
     @Override
     public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
+        Transport wire = toOther;
+        if (wire != null && node.equals(OTHER)) return wire.call(node, action, request, timeout);
         return Objects.requireNonNull(handlers.get(action)).handle(NODE, request);
     }
 

@@ -27,7 +27,7 @@ final class Script {
             "d":{"range":{"field":"double","ranges":[{"to":20},{"from":20,"to":60},{"from":60}]}}}""";
 
     /** {@code route} is a route's name. */
-    record Request(String route, Map<String, String> params, String body) {}
+    record Request(String index, String route, Map<String, String> params, String body) {}
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final BitSet stored = new BitSet();
@@ -58,7 +58,7 @@ final class Script {
                 body.append("{\"update\":").append(target).append("{\"doc\":{" + numbers() + "}}\n");
             }
         }
-        return new Request("bulk", Map.of(), body.toString());
+        return new Request(Stage.WRITTEN, "bulk", Map.of(), body.toString());
     }
 
     Request search() {
@@ -80,7 +80,7 @@ final class Script {
         if (random.nextInt(8) > 0) parts.add("\"_source\":[\"owner\",\"title\",\"keyword\",\"double\",\"long\"]");
         if (random.nextInt(4) == 0) parts.add(AGGREGATIONS);
         else if (!scored) parts.add("\"sort\":[{\"double\":\"" + (random.nextBoolean() ? "asc" : "desc") + "\"}]");
-        return new Request("search", params, "{" + String.join(",", parts) + "}");
+        return new Request(Stage.SEARCHED, "search", params, "{" + String.join(",", parts) + "}");
     }
 
     private String match() {

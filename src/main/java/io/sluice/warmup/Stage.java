@@ -33,19 +33,25 @@ import org.apache.lucene.util.IOUtils;
 
 /** A node's document and search endpoints over one scratch shard, with threads and caches of their own. */
 final class Stage implements Closeable {
-    private static final String INDEX = "rehearsal";
-    private static final Duration PATIENCE = Duration.ofSeconds(20);
+    /** The index whose only shard is the scratch shard. */
+    static final String WRITTEN = "written";
+
+    /** Each shard of this index is the scratch shard again, so that there are answers to merge. */
+    static final String SEARCHED = "searched";
+
+    static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private final Deque<Closeable> parts = new ArrayDeque<>();
-    private final Map<String, Route.Handler> handlers = new HashMap<>();
+    private final Map<String, Route> routes = new HashMap<>();
+    private final Alone alone;
     private final ScratchShard shard;
 
     Stage(Path folder) throws IOException {
-        IndexMetadata index =
-                new IndexMetadata(INDEX, INDEX, 0, 1, 0, 1_000, Json.object(), Script.mappings(), 1, Json.object());
-        CatalogService catalog =
-                new FixedCatalog(new Catalog(INDEX, 1, new TreeMap<>(Map.of(INDEX, index)), List.of()));
-        Alone alone = new Alone(index.shard(0));
+        IndexMetadata index = index(WRITTEN, 1);
+        IndexMetadata searched = index(SEARCHED, 6);
+        CatalogService catalog = new FixedCatalog(
+                new Catalog(WRITTEN, 1, new TreeMap<>(Map.of(WRITTEN, index, SEARCHED, searched)), List.of()));
+        alone = new Alone(index.shard(0), searched.shardIds());
         Schemas schemas = new Schemas(catalog);
         try {
             IndexResources resources = new IndexResources();
@@ -70,8 +76,20 @@ final class Stage implements Closeable {
         }
     }
 
-    private void offer(List<Route> routes) {
-        for (Route route : routes) handlers.put(route.name(), route.handler());
+    private static IndexMetadata index(String name, int shards) {
+        return new IndexMetadata(name, name, 0, shards, 0, 1_000, Json.object(), Script.mappings(), 1, Json.object());
+    }
+
+    private void offer(List<Route> more) {
+        for (Route route : more) routes.put(route.name(), route);
+    }
+
+    List<Route> routes() {
+        return List.copyOf(routes.values());
+    }
+
+    Alone cluster() {
+        return alone;
     }
 
     ScratchShard shard() {
@@ -81,8 +99,9 @@ final class Stage implements Closeable {
     /** Waits for the answer's body. */
     byte[] send(Script.Request request) {
         Map<String, String> params = new HashMap<>(request.params());
-        params.put("index", INDEX);
-        RestResponse response = Objects.requireNonNull(handlers.get(request.route()))
+        params.put("index", request.index());
+        RestResponse response = Objects.requireNonNull(routes.get(request.route()))
+                .handler()
                 .handle(new RestRequest("POST", params, request.body().getBytes(StandardCharsets.UTF_8)))
                 .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                 .join();

@@ -64,6 +64,7 @@ class StatusDeltaTest {
                         .toList(),
                 ids.stream()
                         .map(id -> new PrimaryStatus(id, PrimaryState.ACTIVE, 3, at, 2))
-                        .toList());
+                        .toList(),
+                40);
     }
 }

@@ -44,6 +44,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
             "--processors=2",
             "--store-latency=none",
             "--node-arg=--warm-up-rounds=2",
+            "--node-arg=--slow-start=2s",
             "--java-opts=-XX:TieredStopAtLevel=1");
 
     private static final Duration PATIENCE = Duration.ofSeconds(90);

@@ -30,15 +30,17 @@ class ReadinessTest implements Clock, ClusterView {
         place(List.of("self", "other"));
         assertThat(readiness.isReady()).isFalse();
         serves = true;
+        place(List.of("other"));
         assertThat(readiness.isReady()).isTrue();
     }
 
     @Test
-    void needsNoCopyOfItsOwnWhileALiveReplicaServes() {
-        join("self");
+    void waitsWhileOtherReplicasCarryItsSearches() {
+        join("self", "other");
+        serves = true;
         place(List.of("self"));
         assertThat(readiness.isReady()).isFalse();
-        join("other");
+        place(List.of());
         assertThat(readiness.isReady()).isTrue();
         place(List.of("self", "other"));
         assertThat(readiness.isReady()).as("it stays ready").isTrue();

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
+import io.sluice.security.SecureCommand;
+import io.sluice.security.Security;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 final class RehearsalTest {
     @TempDir
@@ -21,13 +25,30 @@ final class RehearsalTest {
         Path folder = Files.createDirectories(root.resolve("scratch"));
         Files.writeString(folder.resolve("_0.si"), "left by a process that was killed");
         Ciphers.exercise();
-        try (Rehearsal rehearsal = new Rehearsal(folder)) {
+        try (Rehearsal rehearsal = new Rehearsal(folder, null)) {
             for (int round = 0; round < 12; round++) {
+                if (round == 6) rehearsal.useWire();
                 rehearsal.write();
-                rehearsal.search();
+                rehearsal.search(60);
             }
         }
         assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
+    void searchesOverTlsFindWhatWasWrittenOverIt() throws Exception {
+        Path secrets = root.resolve("security");
+        new CommandLine(new SecureCommand()).execute("--dir", secrets.toString());
+        try (Stage stage = new Stage(root.resolve("scratch"));
+                Wire wire = new Wire(stage, new Security(secrets))) {
+            wire.send(new Script().bulk(100));
+            stage.shard().publish();
+            Script.Request everyShard = new Script.Request(Stage.SEARCHED, "count", Map.of(), "{}");
+            for (int i = 0; i < 100; i++)
+                assertThat(Json.parse(wire.send(everyShard)).path("count").asInt())
+                        .isPositive()
+                        .isEqualTo(6 * count(stage));
+        }
     }
 
     @Test
@@ -51,12 +72,13 @@ final class RehearsalTest {
     @Timeout(60)
     void aFolderThatCannotBeMadeHoldsNoNodeUp() throws IOException {
         Path file = Files.writeString(root.resolve("file"), "not a folder");
-        new WarmUp(file.resolve("scratch"), WarmUp.OPENING_ROUNDS, false).awaitOpeningRounds();
+        new WarmUp(file.resolve("scratch"), WarmUp.OPENING_ROUNDS, new SlowStart(Duration.ZERO, 1), null, false)
+                .awaitOpeningRounds();
         assertThat(file).hasContent("not a folder");
     }
 
     private static int count(Stage stage) {
-        return Json.parse(stage.send(new Script.Request("count", Map.of(), "")))
+        return Json.parse(stage.send(new Script.Request(Stage.WRITTEN, "count", Map.of(), "")))
                 .path("count")
                 .asInt();
     }

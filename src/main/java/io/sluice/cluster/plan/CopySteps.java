@@ -19,7 +19,7 @@ final class CopySteps {
     private final Set<ShardState> moving = new HashSet<>();
 
     void advance(ShardState shard, int nodeCount, long nowMillis) {
-        shard.loading.removeIf(node -> node.keepsUpWith(shard));
+        Announcements.advance(shard);
         shunHopeless(shard, nowMillis);
         if (shard.goal().isEmpty()) return;
         dropSurplus(shard);

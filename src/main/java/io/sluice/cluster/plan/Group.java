@@ -80,7 +80,7 @@ final class Group {
         NodeState best = members.stream()
                 .filter(NodeState::isFit)
                 .min(Comparator.comparingInt((NodeState node) -> -servedBy(node))
-                        .thenComparing(node -> nowMillis < node.coldUntilMillis)
+                        .thenComparing(node -> node.isCold(nowMillis))
                         .thenComparing(node -> node.controller)
                         .thenComparingInt(node -> -count(shards, node::stores))
                         .thenComparing(node -> node.name))

@@ -66,6 +66,16 @@ final class NodeState {
         return isPresent() && !draining && !troubled;
     }
 
+    boolean isWarm() {
+        return status.warmth() == NodeStatus.WARM;
+    }
+
+    /** Whether it would be slow to take over as a writer. */
+    boolean isCold(long nowMillis) {
+        return nowMillis < coldUntilMillis
+                || (!isWarm() && assigned.stream().anyMatch(shard -> shard.loading.contains(this)));
+    }
+
     boolean isWriter() {
         return group != null && equals(group.writer);
     }

@@ -42,6 +42,7 @@ final class FakeReplication {
     boolean heldBack;
 
     long lagMillis;
+    int warmth = NodeStatus.WARM;
     Predicate<ShardId> merging = _ -> false;
 
     private final Bucket bucket;
@@ -78,7 +79,7 @@ final class FakeReplication {
                 copies.add(follow(shard));
             }
             return new NodeStatus(
-                    storeFailingMillis, freeDiskBytes, 1L << 50, 0, 0, List.copyOf(disk), copies, primaries);
+                    storeFailingMillis, freeDiskBytes, 1L << 50, 0, 0, List.copyOf(disk), copies, primaries, warmth);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Assignment;
 import io.sluice.cluster.LayoutDelta;
+import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.Stamp;
 import io.sluice.common.ShardId;
 import io.sluice.coordinator.Registration;
@@ -83,7 +84,12 @@ final class PlannedCluster {
     }
 
     void start(String name) {
+        start(name, NodeStatus.WARM);
+    }
+
+    void start(String name, int warmth) {
         running.put(name, new FakeReplication(name, bucket, disks.computeIfAbsent(name, _ -> new TreeSet<>())));
+        running.get(name).warmth = warmth;
         announce(name);
     }
 

@@ -91,7 +91,8 @@ final class SizedNode implements ShardHost {
                 0,
                 List.copyOf(disk.keySet()),
                 replication.copies(),
-                replication.primaries());
+                replication.primaries(),
+                NodeStatus.WARM);
     }
 
     @Override

@@ -79,6 +79,7 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer) {
         CopyStatus status = answer.copies().get(index.shard(number));
         String reason = null;
         if (status != null && status.failure() != null) reason = status.failure();
+        else if (status != null && status.keepsUp() && orders.loading().contains(node)) reason = "warming up";
         else if (status == null
                 || status.applied().equals(CheckpointId.NONE)
                 || orders.loading().contains(node)) reason = "loading";

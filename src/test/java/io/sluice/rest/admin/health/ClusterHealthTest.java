@@ -91,7 +91,8 @@ class ClusterHealthTest {
                 0,
                 List.of(),
                 replica(serving).copies(),
-                List.of(new PrimaryStatus(SHARD, state, 1, APPLIED, 0)));
+                List.of(new PrimaryStatus(SHARD, state, 1, APPLIED, 0)),
+                NodeStatus.WARM);
     }
 
     private static NodeStatus replica(boolean serving) {
@@ -103,6 +104,7 @@ class ClusterHealthTest {
                 0,
                 List.of(),
                 List.of(new CopyStatus(SHARD, APPLIED, APPLIED, serving, 0, 0, 0, 0, 0, null)),
-                List.of());
+                List.of(),
+                NodeStatus.WARM);
     }
 }
