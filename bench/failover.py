@@ -20,7 +20,7 @@ from pathlib import Path
 SLUICE = Path(__file__).resolve().parent.parent / "bin" / "sluice"
 INDEX = "sluice-bench"
 SHAPE = ["--shards", "5", "--replicas", "2", "--items", "156250"]
-TRAFFIC = ["--updates", "312", "--searches", "540", "--markers", "5"]
+TRAFFIC = ["--updates", "312", "--markers", "5"]
 LOSSES = ["failed", "refused", "unavailable", "partial"]
 
 
@@ -221,6 +221,7 @@ def main():
     parser.add_argument("--port", type=int, default=9200)
     parser.add_argument("--before", type=int, default=45, help="seconds of traffic")
     parser.add_argument("--after", type=int, default=20, help="seconds of traffic")
+    parser.add_argument("--searches", type=int, default=540, help="a second, in all")
     parser.add_argument("--step", type=int, default=5, help="seconds in a printed line")
     parser.add_argument("--rest", type=int, default=0, help="seconds between restarts")
     parser.add_argument("--java-opts", default="", help="for the nodes")
@@ -235,6 +236,7 @@ def main():
         traffic = cluster.command(
             cluster.all_cores,
             *("bench", "--cluster", cluster.directory, "--reuse", *TRAFFIC),
+            *("--searches", options.searches),
             *("--warm-up", "0s", "--timeline", timeline),
             *("--duration", f"{options.before + options.after}s"),
         )

@@ -5,7 +5,7 @@ import java.time.Duration;
 
 /**
  * Decides how much of its share of searches a node that has just started asks for. It asks for none while it rehearses, and
- * then for more each time that it has had processors to spare. It has no clock, and one thread tells it what happens.
+ * then for more each time that it has had processors to spare. It has no clock. Any thread may call it.
  */
 public final class SlowStart {
     private static final int STEP = NodeStatus.WARM / 5;
@@ -57,10 +57,12 @@ public final class SlowStart {
     }
 
     /**
+     * Takes the next step if it is due.
+     *
      * @param inService whether the layout already sends work to one of its copies, as it does if they cannot be spared
      * @param cpuMillis the process's running total
      */
-    public void observe(Copies copies, boolean inService, long cpuMillis, long nowMillis) {
+    public synchronized void observe(Copies copies, boolean inService, long cpuMillis, long nowMillis) {
         if (warmth == NodeStatus.WARM || (!begun && copies == Copies.BEHIND)) return;
         if (!begun) stepMillis = nowMillis;
         begun = true;
