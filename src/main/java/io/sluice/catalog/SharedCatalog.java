@@ -1,12 +1,15 @@
 package io.sluice.catalog;
 
+import io.sluice.common.CorruptDataException;
 import io.sluice.common.ShardId;
+import io.sluice.common.SluiceException;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.Freshness;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -18,6 +21,8 @@ public final class SharedCatalog implements CatalogService {
     /** An absent node is usually down and refuses at once. One that is silent must not hold up every change for long. */
     private static final long ABSENT_PATIENCE_MILLIS = 500;
 
+    private static final long RETRY_MILLIS = 1_000;
+
     /** The members to tell of a change. An absent one may be starting or stopping, and answering requests meanwhile. */
     public record Audience(List<String> live, List<String> absent) {}
 
@@ -26,7 +31,10 @@ public final class SharedCatalog implements CatalogService {
     private final Transport transport;
     private final Supplier<Audience> audience;
     private final Consumer<List<ShardId>> retirement;
-    private volatile boolean joined;
+    private final AtomicLong joins = new AtomicLong();
+
+    /** The latest of those joins after which the catalog has been read. */
+    private volatile long caughtUp = -1;
 
     /** {@code retirement} runs on a fiber, and returns once the shards can take no more writes. */
     public SharedCatalog(
@@ -60,12 +68,25 @@ public final class SharedCatalog implements CatalogService {
 
     @Override
     public boolean hearsOfChanges() {
-        return joined;
+        return caughtUp == joins.get();
     }
 
     /** This node has become a live member, for the first time or again, and may have missed changes. */
     public void onJoined() {
-        var _ = fibers.supply(stored::refresh).whenComplete((_, _) -> joined = true);
+        long join = joins.incrementAndGet();
+        fibers.start(() -> catchUp(join));
+    }
+
+    private void catchUp(long join) {
+        while (joins.get() == join) {
+            try {
+                stored.refresh();
+                caughtUp = Math.max(caughtUp, join);
+                return;
+            } catch (SluiceException | CorruptDataException _) {
+                fibers.sleep(RETRY_MILLIS);
+            }
+        }
     }
 
     @Override

@@ -50,7 +50,9 @@ public final class IndexResolver {
     }
 
     private <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, long maxAgeMillis) {
-        if (catalogs.hearsOfChanges() && catalogs.freshness().ageMillis() <= maxAgeMillis) {
+        boolean mayMissChanges = maxAgeMillis > CatalogService.MAX_AGE_MILLIS;
+        if ((mayMissChanges || catalogs.hearsOfChanges())
+                && catalogs.freshness().ageMillis() <= maxAgeMillis) {
             try {
                 return CompletableFuture.completedFuture(question.apply(catalogs.current()));
             } catch (SluiceException e) {

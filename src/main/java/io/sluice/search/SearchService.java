@@ -45,6 +45,7 @@ public final class SearchService implements AutoCloseable {
 
     private final SearchBodies bodies;
     private final LocalSearcher local;
+    private final Schemas schemas;
     private final Answers answers;
     private final FixedViews fixedViews;
 
@@ -60,6 +61,7 @@ public final class SearchService implements AutoCloseable {
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
         Peers peers = new Peers(cluster, transport, local, this::afterOneTick, meters);
         CopyChooser chooser = new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
+        this.schemas = schemas;
         this.answers = new Answers(new Gatherer(chooser, peers), catalog, schemas, lanes.costly());
         this.fixedViews = new FixedViews(cluster, transport, answers, peers);
         RemoteSearcher.offer(local, transport, bodies);
@@ -110,6 +112,10 @@ public final class SearchService implements AutoCloseable {
 
     public SearchBodies bodies() {
         return bodies;
+    }
+
+    public Schemas schemas() {
+        return schemas;
     }
 
     public Answers answers() {

@@ -78,6 +78,30 @@ final class BucketCatalogTest {
     }
 
     @Test
+    void aNodeThatJoinsOrComesBackDuringAnOutageTrustsItsCatalogOnlyOnceAReadSucceeds() {
+        World world = new World(1);
+        SharedCatalog running = share(world, "running", List.of());
+        SharedCatalog joining = share(world, "joining", List.of());
+        for (int join = 1; join <= 2; join++) {
+            var _ = running.update(append(new ShardId("a", join)));
+            assertThat(world.runUntil(
+                            () -> running.current().version()
+                                    > joining.current().version(),
+                            1_000))
+                    .isTrue();
+            faults.cutOffUntil = Long.MAX_VALUE;
+            joining.onJoined();
+            world.runFor(25_000);
+            assertThat(joining.current().version()).isEqualTo(join - 1);
+            assertThat(joining.hearsOfChanges()).isFalse();
+
+            faults.cutOffUntil = 0;
+            assertThat(world.runUntil(joining::hearsOfChanges, 60_000)).isTrue();
+            assertThat(joining.current().version()).isEqualTo(join);
+        }
+    }
+
+    @Test
     void anAbsentNodeThatStillAnswersGetsAChangeAndASilentOneDoesNotHoldItUp() {
         World world = new World(1);
         SharedCatalog running = share(world, "running", List.of("stopping", "silent"));

@@ -6,6 +6,7 @@ import io.sluice.common.Cancellable;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Token;
+import io.sluice.mapping.Schema;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
@@ -109,7 +110,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                 });
     }
 
-    private static Search search(
+    private Search search(
             SearchParameters parameters,
             SearchBody body,
             List<ShardRef> shards,
@@ -117,8 +118,26 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
             long maxAgeMillis,
             Task.@Nullable Lease lease) {
         Task task = new Task(
-                body, System.currentTimeMillis(), maxAgeMillis, shards.size() > Search.MAX_NARROW_SHARDS, lease, null);
+                body,
+                System.currentTimeMillis(),
+                maxAgeMillis,
+                shards.size() > Search.MAX_NARROW_SHARDS,
+                lease,
+                null,
+                isMixed(body.request(), shards));
         return new Search(task, shards, preference, parameters.allowPartial(), parameters.timeout(body.request()));
+    }
+
+    private boolean isMixed(SearchRequest request, List<ShardRef> shards) {
+        if (request.searchAfter().isEmpty()) return false;
+        List<Schema> schemas = shards.stream()
+                .map(shard -> shard.index().uuid())
+                .distinct()
+                .map(resolver.cached()::byUuid)
+                .filter(Objects::nonNull)
+                .map(service.schemas()::of)
+                .toList();
+        return SortTypes.areMixed(request, schemas);
     }
 
     /** The index is null if it has been deleted, or is too new for this node to know. */

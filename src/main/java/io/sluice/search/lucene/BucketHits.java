@@ -40,7 +40,7 @@ final class BucketHits implements HitPicker {
     public Matches best(int[] docs) throws IOException {
         pulse.beat();
         try (ShardGroup group = new ShardGroup(List.of(shard))) {
-            HitFinder finder = new HitFinder(plan, group, null);
+            HitFinder finder = new HitFinder(plan, group, null, false);
             TopDocsCollector<?> collector = finder.collector(Integer.MAX_VALUE);
             float[] scores = new float[docs.length];
             Arrays.fill(scores, Float.NaN);

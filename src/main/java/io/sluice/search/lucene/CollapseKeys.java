@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.Collection;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** Each document's value of the {@code collapse} field. Those with none form one group. */
 final class CollapseKeys extends GroupSelector<Object> {
     private final MappedField field;
+    private final @Nullable ValueFormat decimals;
     private SortedSetDocValues keywords = DocValues.emptySortedSet();
     private SortedNumericDocValues numbers = DocValues.emptySortedNumeric();
     private @Nullable Object current;
 
     CollapseKeys(MappedField field) {
         this.field = field;
+        this.decimals = field.isDecimal() ? field.format(null, null) : null;
     }
 
     @Override
@@ -41,9 +44,9 @@ final class CollapseKeys extends GroupSelector<Object> {
         } else if (numbers.advanceExact(doc)) {
             requireSingle(numbers.docValueCount());
             long value = numbers.nextValue();
-            current = field.docValues() == MappedField.DocValues.DOUBLE
-                    ? Scalars.key(field.decode(value))
-                    : field.exact(value);
+            current = decimals == null
+                    ? field.exact(value)
+                    : Scalars.canonical(decimals.sortValue(value).numberValue());
         }
         return State.ACCEPT;
     }

@@ -40,13 +40,13 @@ final class HitFinder {
     private final @Nullable PageEnd pageEnd;
 
     /** With a scroll's last hit, the group is a single shard. */
-    HitFinder(Plan plan, ShardGroup group, @Nullable Hit after) {
+    HitFinder(Plan plan, ShardGroup group, @Nullable Hit after, boolean mixedSort) {
         this.plan = plan;
         this.request = plan.request;
         this.group = group;
         this.after = after;
         if (after != null) this.pageEnd = new PageEnd(plan.sort, after);
-        else this.pageEnd = request.searchAfter().isEmpty() ? null : new PageEnd(plan.sort, searchAfter());
+        else this.pageEnd = request.searchAfter().isEmpty() ? null : new PageEnd(plan.sort, searchAfter(), mixedSort);
     }
 
     /** With a {@code _shard_doc} turned into a place among this shard's documents. */

@@ -177,7 +177,7 @@ public final class LuceneSearch {
             for (Plan plan : compiled.values()) {
                 for (List<ShardScanner> shards : groups(plan)) {
                     try (ShardGroup group = new ShardGroup(shards)) {
-                        found.add(new HitFinder(plan, group, task.after()).find(countLimit));
+                        found.add(new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit));
                     }
                 }
             }

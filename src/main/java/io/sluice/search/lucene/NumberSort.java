@@ -1,11 +1,13 @@
 package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.request.SortKey;
 import io.sluice.search.request.SortKey.Mode;
+import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 import org.apache.lucene.index.DocValues;
@@ -60,7 +62,7 @@ final class NumberSort {
                         key.descending(),
                         key.mode() == Mode.MIN ? SortedNumericSelector.Type.MIN : SortedNumericSelector.Type.MAX,
                         missing);
-        return new SortColumn(sortField, value -> show((Long) value), this::parse);
+        return new SortColumn(sortField, value -> show((Long) value), this::parse, this::nearest);
     }
 
     private Object show(long value) {
@@ -82,6 +84,20 @@ final class NumberSort {
                 : format.docValue(value, nowMillis);
     }
 
+    private long nearest(Number given) {
+        long extreme = given.doubleValue() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+        if (Double.isInfinite(given.doubleValue())) return extreme;
+        if (combined && !whole) return NumericUtils.doubleToSortableLong(Scalars.nearestDouble(given));
+        try {
+            return whole
+                    ? Scalars.decimal(given).toBigInteger().longValueExact()
+                    : format.docValue(TextNode.valueOf(given.toString()), nowMillis);
+        } catch (ArithmeticException | SluiceException _) {
+            // It is outside the type's range.
+            return extreme;
+        }
+    }
+
     private long combine(SortedNumericDocValues values) throws IOException {
         int count = values.docValueCount();
         int used = key.mode() == Mode.MEDIAN ? 2 - count % 2 : count;
@@ -93,6 +109,8 @@ final class NumberSort {
             wholeSum += value;
             sum += field.decode(value);
         }
+        // A sum that overflows is shown like no value, so it must sort like none.
+        if (Double.isInfinite(sum)) return nearest(sum);
         if (!whole) return NumericUtils.doubleToSortableLong(key.mode() == Mode.SUM ? sum : sum / used);
         if (key.mode() == Mode.SUM || used == 1) return wholeSum;
         return Math.round((key.mode() == Mode.AVG ? (double) wholeSum : sum) / used);

@@ -5,8 +5,11 @@ import io.sluice.common.Json;
 import io.sluice.search.message.Hit;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.FieldComparator;
@@ -24,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  */
 final class PageEnd {
+    private static final Pattern WHOLE = Pattern.compile("-?\\d{1,20}");
+    private static final Pattern FRACTIONAL = Pattern.compile("-?(Infinity|\\d+(\\.\\d+)?([eE][-+]?\\d+)?)");
+
+    /** How JavaScript writes the extreme longs, which stand for no value. */
+    private static final Pattern ROUNDED_EXTREME = Pattern.compile("-?9223372036854776000");
+
     private final List<SortColumn> sort;
     private final List<@Nullable Object> values = new ArrayList<>();
 
@@ -32,38 +41,48 @@ final class PageEnd {
 
     /** From a scroll's last hit. */
     PageEnd(List<SortColumn> sort, Hit last) {
-        this.sort = sort;
-        for (int i = 0; i < sort.size() && isExact(); i++) {
-            // A float's shortest text would be another number to a column of doubles.
-            Object given = last.sortValues().get(i) instanceof Float single
-                    ? (Object) single.doubleValue()
-                    : last.sortValues().get(i);
-            add(Json.MAPPER.valueToTree(given));
-            if (given instanceof Number number) noteRounding(number);
-        }
+        this(
+                sort,
+                last.sortValues().stream()
+                        .<JsonNode>map(Json.MAPPER::valueToTree)
+                        .toList(),
+                true);
     }
 
-    /** From {@code search_after}. A fraction's text does not say how precise it was, so only whole numbers count as rounded. */
-    PageEnd(List<SortColumn> sort, List<JsonNode> given) {
+    /**
+     * From {@code search_after}.
+     *
+     * @param literal whether a number stands for itself. If not, it stands for what this index would have made of it, as a price with
+     *     too many digits for a {@code float} does
+     */
+    PageEnd(List<SortColumn> sort, List<JsonNode> given, boolean literal) {
         this.sort = sort;
         for (int i = 0; i < sort.size() && isExact(); i++) {
+            SortColumn column = sort.get(i);
             JsonNode value = given.get(i);
-            add(value);
-            boolean fractional = value.isFloatingPointNumber() || value.asText().endsWith("Infinity");
-            if (fractional && lastShown() instanceof Long) noteRounding(SortColumn.number(value));
+            Function<Number, Object> nearest = column.nearest();
+            Number number = nearest == null ? null : number(value);
+            if (nearest == null || number == null || !(literal || dropsFraction(column, value))) {
+                values.add(column.parse(value));
+            } else {
+                Object held = nearest.apply(number);
+                values.add(held);
+                rounding = direction(i) * Scalars.compare(column.shown().apply(held), number);
+            }
         }
     }
 
-    private void add(JsonNode given) {
-        values.add(sort.get(values.size()).parse(given));
+    private static boolean dropsFraction(SortColumn column, JsonNode value) {
+        return value.doubleValue() != Math.rint(value.doubleValue())
+                && column.show(column.parse(value)) instanceof Long;
     }
 
-    private @Nullable Object lastShown() {
-        return sort.get(values.size() - 1).show(values.getLast());
-    }
-
-    private void noteRounding(Number given) {
-        if (lastShown() instanceof Number held) rounding = direction(values.size() - 1) * Scalars.compare(held, given);
+    /** Some clients keep sort values as strings. */
+    private static @Nullable Number number(JsonNode value) {
+        String text = value.asText();
+        if (ROUNDED_EXTREME.matcher(text).matches()) return (long) Double.parseDouble(text);
+        if (WHOLE.matcher(text).matches()) return new BigInteger(text);
+        return FRACTIONAL.matcher(text).matches() ? Double.valueOf(text) : null;
     }
 
     private int direction(int key) {

@@ -18,10 +18,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shown turns Lucene's value into a hit's
  * @param parsed turns a {@code search_after} value into Lucene's
+ * @param nearest for a numeric field, Lucene's value that is next to any number, on either side
  */
-record SortColumn(SortField field, Function<Object, Object> shown, Function<JsonNode, Object> parsed) {
+record SortColumn(
+        SortField field,
+        Function<Object, Object> shown,
+        Function<JsonNode, Object> parsed,
+        @Nullable Function<Number, Object> nearest) {
     /** No mapping can name this, so no document has it. */
     private static final String ABSENT_FIELD = "";
+
+    SortColumn(SortField field, Function<Object, Object> shown, Function<JsonNode, Object> parsed) {
+        this(field, shown, parsed, null);
+    }
 
     static SortColumn of(SortKey key, Schema schema, LongSupplier nowMillis) {
         return switch (key.field()) {

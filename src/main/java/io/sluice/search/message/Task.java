@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxAgeMillis the oldest proof of freshness that will do
  * @param wide whether the search covers many shards, and so counts as costly on every node
  * @param after the last hit of a scroll's previous page
+ * @param mixedSort whether a {@code search_after} value may be from an index that has another type of number
  */
 public record Task(
         SearchBody body,
@@ -20,7 +21,8 @@ public record Task(
         long maxAgeMillis,
         boolean wide,
         @Nullable Lease lease,
-        @Nullable Hit after) {
+        @Nullable Hit after,
+        boolean mixedSort) {
     /** The age limit for views that were judged when they were opened. */
     public static final long ANY_AGE = Long.MAX_VALUE;
 
@@ -32,6 +34,16 @@ public record Task(
         }
     }
 
+    public Task(
+            SearchBody body,
+            long nowMillis,
+            long maxAgeMillis,
+            boolean wide,
+            @Nullable Lease lease,
+            @Nullable Hit after) {
+        this(body, nowMillis, maxAgeMillis, wide, lease, after, false);
+    }
+
     static Task readFrom(Decoder in, SearchBodies bodies) {
         return new Task(
                 bodies.parse(in.bytes()),
@@ -39,12 +51,14 @@ public record Task(
                 in.number(),
                 in.flag(),
                 in.optional(_ -> new Lease(in.string(), in.number())),
-                in.optional(Hit::readFrom));
+                in.optional(Hit::readFrom),
+                in.flag());
     }
 
     void writeTo(Encoder out) {
         out.bytes(body.bytes()).number(nowMillis).number(maxAgeMillis).flag(wide);
         out.optional(lease, (held, _) -> out.string(held.id()).number(held.keepAliveMillis()));
         out.optional(after, Hit::writeTo);
+        out.flag(mixedSort);
     }
 }

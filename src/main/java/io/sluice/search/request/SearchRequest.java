@@ -55,6 +55,10 @@ public record SearchRequest(
             if (collapse != null && (sort.size() > 1 || !sort.getFirst().field().equals(collapse)))
                 throw SluiceException.illegalArgument(
                         "collapse field and sort field must be the same when use `collapse` in conjunction with `search_after`");
+            // The group of documents without a value would tie with that value's group, and one of them be skipped.
+            if (collapse != null && sort.getFirst().missing() != null)
+                throw SluiceException.illegalArgument(
+                        "[missing] must be [_first] or [_last] when [collapse] is used with [search_after]");
         }
     }
 

@@ -214,7 +214,7 @@ public final class LocalSearcher implements ShardSearcher {
         Lane lane = task.wide() || task.body().request().window() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
         Supplier<CompletableFuture<LuceneSearch.Result>> search =
                 () -> submit(lane, taken, pulse -> lucene.search(task, open(taken), share, pulse));
-        if (task.after() != null || !task.body().repeats())
+        if (task.after() != null || task.mixedSort() || !task.body().repeats())
             return Cancellable.map(search.get(), LuceneSearch.Result::findings);
         List<Results.Shard> shards = taken.stream()
                 .map(shard -> new Results.Shard(

@@ -5,12 +5,14 @@ import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.common.SluiceException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sort values and bucket keys: null, {@link Long}, {@link BigInteger} (above every long), {@link Float}, {@link Double} or {@link String}. They compare as
- * Lucene compares them within a shard, and numbers of different types compare by value.
+ * Lucene compares them within a shard, and numbers of different types compare as the decimals that a client is shown. So a float's 9.99 equals a
+ * double's, and a sort value that comes back as text still has its exact place.
  */
 public final class Scalars {
     private enum Tag {
@@ -28,13 +30,34 @@ public final class Scalars {
 
     public static int compare(Object left, Object right) {
         if (left instanceof Long a && right instanceof Long b) return Long.compare(a, b);
-        if (left instanceof BigInteger a && right instanceof BigInteger b) return a.compareTo(b);
-        if (left instanceof BigInteger && right instanceof Long) return 1;
-        if (left instanceof Long && right instanceof BigInteger) return -1;
-        if (left instanceof Number a && right instanceof Number b)
-            return Double.compare(a.doubleValue(), b.doubleValue());
+        if (left instanceof Float a && right instanceof Float b) return Float.compare(a, b);
+        if (left instanceof Double a && right instanceof Double b) return Double.compare(a, b);
+        if (left instanceof Number a && right instanceof Number b) {
+            double nearest = nearestDouble(a);
+            int order = Double.compare(nearest, nearestDouble(b));
+            return order != 0 || !Double.isFinite(nearest) ? order : decimal(a).compareTo(decimal(b));
+        }
         if (left instanceof String a && right instanceof String b) return compareCodePoints(a, b);
         throw mixedTypes();
+    }
+
+    /** The double that is nearest to the number's text. */
+    public static double nearestDouble(Number number) {
+        return number instanceof Float ? Double.parseDouble(number.toString()) : number.doubleValue();
+    }
+
+    /** A finite number's text. */
+    public static BigDecimal decimal(Number number) {
+        return new BigDecimal(number.toString());
+    }
+
+    /** The same object for all numbers that compare as equal. */
+    public static Object canonical(Number number) {
+        Double nearest = nearestDouble(number);
+        if (nearest.isInfinite() || nearest != Math.rint(nearest) || nearest.equals(-0.0)) return nearest;
+        BigInteger whole = decimal(number).toBigInteger();
+        if (whole.bitLength() < Long.SIZE) return whole.longValue();
+        return whole.signum() > 0 && whole.bitLength() == Long.SIZE ? whole : nearest;
     }
 
     public static SluiceException mixedTypes() {

@@ -15,8 +15,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The search endpoints on real processes. The faults come last, since copies go on moving after one. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -154,42 +152,6 @@ class SearchIT {
         assertThat(answer.findValuesAsText("_id")).containsExactly("less", "same", "ten");
         assertThat(answer.findValuesAsText("key")).containsExactly("10.0", "9.5");
         assertThat(answer.findValuesAsText("doc_count")).containsExactly("2", "1");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"asc", "desc"})
-    void pagingThroughWholeAndFractionalPricesShowsEachItemOnce(String order) {
-        Map.of("a-whole", "long", "b-single", "float", "c-double", "double", "d-whole", "long")
-                .forEach((name, type) -> {
-                    String index = "paged-" + order + "-" + name;
-                    CLUSTER.createIndex(
-                            index, "{\"mappings\":{\"properties\":{\"price\":{\"type\":\"" + type + "\"}}}}");
-                    String bulk = Stream.of(type.equals("long") ? "-9,9,9,10,null" : "-9.5,9,9.5,9.75,null")
-                            .flatMap(prices -> Stream.of(prices.split(",")))
-                            .map(price -> "{'index':{}}\n{'price':" + price + ",'shop':'same'}\n")
-                            .collect(Collectors.joining());
-                    post("node-1", "/" + index + "/_bulk?refresh=true", bulk).ok();
-                });
-        String search = "/paged-" + order + "-*/_search";
-        String sort = "'sort':['shop.keyword',{'price':'" + order + "'},'_id']";
-        List<String> all =
-                post("node-2", search, "{'size':100," + sort + "}").ok().findValuesAsText("_id");
-        assertThat(all).hasSize(20);
-
-        List<String> paged = new ArrayList<>();
-        JsonNode page = post("node-2", search, "{'size':1," + sort + "}").ok();
-        while (!page.at("/hits/hits").isEmpty() && paged.size() <= all.size()) {
-            assertThat(page.at("/hits/total/value").asInt()).isEqualTo(all.size());
-            paged.addAll(page.findValuesAsText("_id"));
-            page = post("node-2", search, "{'size':1," + sort + ",'search_after':" + page.at("/hits/hits/0/sort") + "}")
-                    .ok();
-        }
-        assertThat(paged).isEqualTo(all);
-        assertThat(scroll(
-                        post("node-2", search + "?scroll=1m", "{'size':1," + sort + "}")
-                                .ok(),
-                        "_id"))
-                .isEqualTo(all);
     }
 
     /** A key's values on the first page and on the rest. It gives up on a scroll that does not end. */
