@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -15,6 +16,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.QueryBuilder;
@@ -29,6 +31,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     private @Nullable Query lastTermQuery;
     private String lastTerm = "";
     private int phraseExpansions;
+    private boolean sawGraph;
 
     /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
     FieldQueryBuilder(
@@ -58,9 +61,27 @@ final class FieldQueryBuilder extends QueryBuilder {
                 : createBooleanQuery(field.name(), text, matcher.operator());
         if (query == null) return null;
         if (type == MatchType.PHRASE_PREFIX) return PhrasePrefixQuery.from(query, matcher.maxExpansions());
-        return type == MatchType.BOOL_PREFIX && field instanceof MappedTerms && endsInAToken(text)
-                ? withPrefixLast(query)
+        // Among synonyms of several words, OpenSearch does not ask whether the last word is finished.
+        return type == MatchType.BOOL_PREFIX && field instanceof MappedTerms && (sawGraph || endsInAToken(text))
+                ? withLastWord(query, this::asPrefix)
                 : query;
+    }
+
+    /** For the text before a {@code *}. Its last word is a prefix, and so is each synonym of that. Null if it has no terms. */
+    @Nullable
+    Query buildWildcard(String text) {
+        Query query = createBooleanQuery(field.name(), text, matcher.operator());
+        return query == null
+                ? null
+                : withLastWord(
+                        query, word -> word instanceof SynonymQuery synonyms ? asPrefixes(synonyms) : asPrefix(word));
+    }
+
+    @Override
+    protected Query analyzeGraphBoolean(String name, TokenStream stream, BooleanClause.Occur operator)
+            throws IOException {
+        sawGraph = true;
+        return super.analyzeGraphBoolean(name, stream, operator);
     }
 
     @Override
@@ -132,12 +153,12 @@ final class FieldQueryBuilder extends QueryBuilder {
         return Queries.best(queries, tieBreaker);
     }
 
-    private Query withPrefixLast(Query query) {
-        if (!(query instanceof BooleanQuery bool) || bool.clauses().isEmpty()) return asPrefix(query);
+    private static Query withLastWord(Query query, UnaryOperator<Query> change) {
+        if (!(query instanceof BooleanQuery bool) || bool.clauses().isEmpty()) return change.apply(query);
         List<BooleanClause> clauses = bool.clauses();
         return new BooleanQuery.Builder()
                 .add(clauses.subList(0, clauses.size() - 1))
-                .add(asPrefix(clauses.getLast().query()), clauses.getLast().occur())
+                .add(change.apply(clauses.getLast().query()), clauses.getLast().occur())
                 .build();
     }
 
@@ -145,6 +166,13 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (lastWord.equals(lastTermQuery)) return Patterns.prefix(field, lastTerm);
         boolean synonymPhrases = lastWord instanceof BooleanQuery && getAutoGenerateMultiTermSynonymsPhraseQuery();
         return synonymPhrases ? PhrasePrefixQuery.from(lastWord, matcher.maxExpansions()) : lastWord;
+    }
+
+    private Query asPrefixes(SynonymQuery synonyms) {
+        var any = new BooleanQuery.Builder();
+        for (Term term : synonyms.getTerms())
+            any.add(matcher.leaf(() -> Patterns.prefix(field, term.text())), BooleanClause.Occur.SHOULD);
+        return any.build();
     }
 
     /** A word that has something after it, even a space, is finished, and is no prefix. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
         for (JsonNode entry : options.list("functions")) {
             JsonOptions function = QueryScope.options(entry, "function_score");
             JsonNode filter = function.get("filter");
-            Scoring.Part part = part(function, filter == null ? null : compiler.query(filter));
+            Scoring.Part part = part(function, filter == null ? null : filter(filter));
             function.finish();
             if (part == null) throw options.error("has an entry in [functions] with no function");
             parts.add(part);
@@ -36,14 +37,20 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
         scope.countClause();
         Scoring.Fold fold = options.choice("score_mode", Scoring.Fold.MULTIPLY);
         // OpenSearch takes a lone function as it is, where an average would divide its weight out again.
-        if (parts.size() == 1
-                && (parts.getFirst().filter() == null || parts.getFirst().filter() instanceof MatchAllDocsQuery))
-            fold = Scoring.Fold.FIRST;
+        if (parts.size() == 1 && parts.getFirst().filter() == null) fold = Scoring.Fold.FIRST;
         double maxBoost = options.number("max_boost", Float.MAX_VALUE);
         return new FunctionScoreQuery(
                 query,
                 new Scoring(parts, fold, options.choice("boost_mode", Scoring.Blend.MULTIPLY), (float) maxBoost),
                 (float) options.number("min_score", Double.NEGATIVE_INFINITY));
+    }
+
+    /** Null if it leaves nothing out. Its boost means nothing. */
+    private @Nullable Query filter(JsonNode json) {
+        Query filter = compiler.query(json);
+        return (filter instanceof BoostQuery boosted ? boosted.getQuery() : filter) instanceof MatchAllDocsQuery
+                ? null
+                : filter;
     }
 
     private Scoring.@Nullable Part part(JsonOptions options, @Nullable Query filter) {

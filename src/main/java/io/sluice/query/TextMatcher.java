@@ -100,7 +100,7 @@ record TextMatcher(
         return each(fields, tieBreaker, field -> {
             if (!analyzed || !field.type().equals("text")) return Patterns.prefix(field, normalize(field, text));
             var builder = new FieldQueryBuilder(this, field, analyzer(field, false), Map.of(field, 1f), 0);
-            return Objects.requireNonNullElse(builder.build(MatchType.BOOL_PREFIX, text, 0), MatchNoDocsQuery.INSTANCE);
+            return Objects.requireNonNullElse(builder.buildWildcard(text), MatchNoDocsQuery.INSTANCE);
         });
     }
 

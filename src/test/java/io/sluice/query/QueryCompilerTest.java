@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryCompilerTest {
     private static final Schema SCHEMA = Schema.of(json("""
-            {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['boot, leather shoe']}},
+            {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['boot, leather shoe', 'bl, lea']}},
              'analyzer': {'wide': {'tokenizer': 'standard', 'filter': ['lowercase', 'same']}}}}"""), json("""
             {'properties': {'title': {'type': 'text'}, 'body': {'type': 'text'}, 'brand': {'type': 'keyword', 'normalizer': 'lowercase'},
              'stock': {'type': 'integer'}, 'price': {'type': 'scaled_float', 'scaling_factor': 100}, 'rating': {'type': 'float', 'index': false},
@@ -63,6 +63,9 @@ class QueryCompilerTest {
             {'bool': {'filter': {'function_score': {'field_value_factor': {'field': 'stock'}, 'min_score': 2}}}} ; d1 d2
             {'simple_query_string': {'query': 'sho* + -blue', 'fields': ['title']}}         ; d0
             {'query_string': {'query': 'title:blue-sh*', 'analyze_wildcard': true, 'default_operator': 'and'}} ; d1
+            {'query_string': {'query': 'title:bl*', 'analyze_wildcard': true, 'analyzer': 'wide'}} ; d0 d1
+            {'simple_query_string': {'query': 'blu.*', 'analyze_wildcard': true, 'fields': ['title']}} ; d1
+            {'match_bool_prefix': {'title': {'query': 'boot blu.', 'analyzer': 'wide'}}}    ; d0 d1 d2
             {'query_string': {'query': 'RED AND stock:>2 -brand:n*'}}                       ; d2
             """)
     void matches(String query, String ids) throws IOException {
@@ -76,6 +79,7 @@ class QueryCompilerTest {
             {'match': {'body': 'soft'}}                                                     ; 0.49662
             {'boosting': {'positive': {'match_all': {}}, 'negative': {'term': {'stock': 1}}, 'negative_boost': 0.2}} ; 0.2
             {'function_score': {'functions': [{'weight': 2}, {'weight': 4, 'field_value_factor': {'field': 'stock', 'factor': 4, 'modifier': 'sqrt'}}], 'score_mode': 'avg'}} ; 1.66667
+            {'function_score': {'functions': [{'weight': 3, 'filter': {'match_all': {'boost': 2}}}], 'score_mode': 'avg'}} ; 3
             {'function_score': {'gauss': {'listed': {'scale': '2h'}}, 'boost_mode': 'sum'}} ; 1.0625
             """)
     void scoresTheFirstDocument(String query, float score) throws IOException {
