@@ -28,6 +28,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Handlers handlers;
     private final Map<Integer, CompletableFuture<byte[]>> running = new HashMap<>();
     private @Nullable String caller;
+    private boolean framed;
     private long pulsedAtNanos = System.nanoTime();
 
     InboundConnection(String localNode, Channel channel, Handlers handlers) {
@@ -44,6 +45,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
         Frame frame = Frame.readFrom(bytes);
+        framed = true;
         if (caller == null) {
             greet(frame);
         } else if (frame.type() == Frame.Type.REQUEST) {
@@ -51,16 +53,20 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         } else if (frame.type() == Frame.Type.CANCEL) {
             CompletableFuture<byte[]> work = running.remove(frame.call());
             if (work != null) work.cancel(false);
+        } else if (frame.type() == Frame.Type.PULSE) {
+            pulse();
         }
     }
 
-    /** Any bytes earn a pulse, even part of a frame, so that a slow upload does not look like a dead connection. */
+    /**
+     * Part of a frame earns a pulse, so that a slow upload does not look like a dead connection. A whole request does not: its
+     * reply is usually quick, and a caller that waits long asks for one.
+     */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         long now = System.nanoTime();
-        if (caller == null || now - pulsedAtNanos < PULSE_EVERY_NANOS) return;
-        pulsedAtNanos = now;
-        Frame.of(Frame.Type.PULSE, 0).sendOn(channel);
+        if (caller != null && !framed && now - pulsedAtNanos >= PULSE_EVERY_NANOS) pulse();
+        framed = false;
     }
 
     /** A caller that does not read its replies gets no more work done. */
@@ -80,6 +86,11 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOG.debug("closing the connection from {}", channel.remoteAddress(), cause);
         context.close();
+    }
+
+    private void pulse() {
+        pulsedAtNanos = System.nanoTime();
+        Frame.of(Frame.Type.PULSE, 0).sendOn(channel);
     }
 
     private void greet(Frame hello) {

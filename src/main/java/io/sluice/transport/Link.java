@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * of this process does not count.
  */
 final class Link {
-    private static final long TICK_MILLIS = 250;
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int CONNECT_TICKS = 4;
     /** A peer that has just started may have hundreds of handshakes before this one, and a new attempt would queue behind them. */
     private static final int HANDSHAKE_TICKS = 36;
@@ -44,7 +44,7 @@ final class Link {
 
     private long waitingBytes;
     private @Nullable OutboundConnection current;
-    private @Nullable Future<?> ticker;
+    private boolean ticking;
     private int idleTicks;
     private boolean failing;
     private long failingSinceNanos;
@@ -118,9 +118,15 @@ final class Link {
         String address = Objects.requireNonNull(addresses.addressOf(node));
         if (current != null && !current.address().equals(address)) retire(current);
         if (current == null) current = new OutboundConnection(this, wiring, loop, node, address);
-        if (ticker == null)
-            ticker = loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        if (!ticking) scheduleTick();
         return current;
+    }
+
+    /** All links tick at the same instants, so that hundreds of them wake their loop only once. */
+    private void scheduleTick() {
+        ticking = true;
+        var _ = loop.schedule(
+                this::tick, TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS), TimeUnit.NANOSECONDS);
     }
 
     private void tick() {
@@ -130,10 +136,8 @@ final class Link {
         if (current != null) watch(current);
         List.copyOf(retired.keySet()).forEach(this::watchRetired);
         if (!closed && !(waiting.isEmpty() && retired.isEmpty())) connection();
-        if (current == null && retired.isEmpty() && ticker != null) {
-            ticker.cancel(false);
-            ticker = null;
-        }
+        if (current == null && retired.isEmpty()) ticking = false;
+        else scheduleTick();
     }
 
     private void watch(OutboundConnection connection) {
