@@ -1,5 +1,9 @@
 package io.sluice.check.history;
 
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.deser.std.StringDeserializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
@@ -23,8 +27,19 @@ public final class HistoryFile implements Closeable {
             .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL);
 
     static {
+        MAPPER.registerModule(new SimpleModule().addDeserializer(String.class, new SharedStrings()));
         MAPPER.registerSubtypes(Event.class.getPermittedSubclasses());
         MAPPER.registerSubtypes(Event.Stored.class.getPermittedSubclasses());
+    }
+
+    /** A large run names each shard, writer and object thousands of times. */
+    private static final class SharedStrings extends StringDeserializer {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public String deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            return super.deserialize(parser, context).intern();
+        }
     }
 
     private final Writer out;

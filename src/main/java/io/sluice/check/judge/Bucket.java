@@ -194,9 +194,7 @@ final class Bucket {
         for (Slot slot : log.values()) {
             if (slot.number() != next++ || slot.equals(seals.get(writer))) return;
             time = Math.max(time, slot.time());
-            for (Event.Logged record : slot.records()) {
-                for (long seqNo : record.seqNos()) timeline(record.shard()).log(record.term(), seqNo, time);
-            }
+            for (Event.Logged record : slot.records()) timeline(record.shard()).log(record, time);
         }
     }
 }

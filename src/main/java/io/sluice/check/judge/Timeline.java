@@ -1,5 +1,7 @@
 package io.sluice.check.judge;
 
+import io.sluice.check.history.Event.Logged;
+import java.util.ArrayList;
 import io.sluice.check.history.Event.Delete;
 import io.sluice.check.history.Event.Manifest;
 import io.sluice.check.history.Event.Owner;
@@ -22,11 +24,17 @@ final class Timeline {
 
     private record Position(long term, long seqNo) {}
 
+    private record Durable(Logged record, long time) {}
+
     final NavigableMap<Long, Owner> owners = new TreeMap<>();
     final NavigableMap<CheckpointId, Published> published = new TreeMap<>();
     private final NavigableMap<Long, Long> firstPublishedBySeqNo = new TreeMap<>();
     private final TreeSet<Long> publicationTimes = new TreeSet<>();
     private final Map<Position, Long> logged = new HashMap<>();
+
+    /** Indexed only when asked about, since no recorder writes to most shards of a large run. */
+    private final List<Durable> unindexed = new ArrayList<>();
+
     private final NavigableMap<Long, List<String>> lists = new TreeMap<>();
     private final NavigableMap<CheckpointId, Delete> losses = new TreeMap<>();
 
@@ -43,8 +51,8 @@ final class Timeline {
         return checkpoint;
     }
 
-    void log(long term, long seqNo, long time) {
-        logged.merge(new Position(term, seqNo), time, Math::min);
+    void log(Logged record, long time) {
+        unindexed.add(new Durable(record, time));
     }
 
     void list(long time, List<String> copies) {
@@ -78,6 +86,11 @@ final class Timeline {
     }
 
     long loggedAt(Revision revision) {
+        for (Durable durable : unindexed) {
+            for (long seqNo : durable.record().seqNos())
+                logged.merge(new Position(durable.record().term(), seqNo), durable.time(), Math::min);
+        }
+        unindexed.clear();
         return logged.getOrDefault(new Position(revision.term(), revision.seqNo()), NEVER);
     }
 
