@@ -17,6 +17,7 @@ import io.sluice.client.Request;
 import io.sluice.client.Topology;
 import io.sluice.common.Json;
 import io.sluice.common.Vertxes;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import java.io.IOException;
@@ -36,6 +37,9 @@ final class Bench implements AutoCloseable {
     private static final Instant FIRST_RUN = Instant.parse("2025-01-01T00:00:00Z");
     private static final int AGEING_CONCURRENCY = 24;
 
+    /** For each thread and node. Each request to a stalled node opens one, and it must do all the parts' handshakes. */
+    private static final int TLS_CONNECTIONS_OF_ALL_PARTS = 48;
+
     final TrafficOptions options;
     final BenchIndex index;
     final Marketplace market;
@@ -49,11 +53,12 @@ final class Bench implements AutoCloseable {
     final ServerSampler sampler;
 
     private final Vertx vertx;
-    private final Supplier<Client> searchClients;
+    private final Supplier<Client> quickClients;
     private final Ledger ledger = new Ledger();
     private final Audit audit;
     private final List<Loop> searchLoops = new ArrayList<>();
     private final AtomicLong markerNumbers;
+    private final long refreshing;
     private int streams;
 
     /** Finds the index, or makes an empty one. */
@@ -68,7 +73,9 @@ final class Bench implements AutoCloseable {
         this.options = options;
         List<Endpoint> nodes = target.servers.nodes();
         Access access = target.servers.access();
-        this.searchClients = () -> Client.forQuickRequests(vertx, nodes, access);
+        int connections =
+                Math.clamp(TLS_CONNECTIONS_OF_ALL_PARTS / options.part().count(), 3, 16);
+        this.quickClients = () -> Client.forQuickRequests(vertx, nodes, access, connections);
         this.admin = new Client(vertx, nodes, access);
         this.index = options.reuse
                 ? BenchIndex.find(admin, options.index)
@@ -85,13 +92,13 @@ final class Bench implements AutoCloseable {
                 market, write -> (options.reuse || write.run() == run) && updates.mayHaveBeenWritten(write));
         this.audit = new Audit(admin, topology, market, ledger, !options.reuse);
         this.updateLoop = Loop.open(vertx, new Client(vertx, nodes, access));
-        this.markerLoop = Loop.open(vertx, new Client(vertx, nodes, access));
+        this.markerLoop = Loop.open(vertx, quickClients.get());
         this.updateLane = new UpdateLane(updateLoop.client(), index, market, ledger);
         // The servers' totals are the same for every part, so the first alone counts them.
         boolean first = options.part().index() == 0;
         Client stores = new Client(vertx, first ? target.stores() : List.of(), target.storeAccess());
         this.sampler = new ServerSampler(stores, first ? admin : null, first ? target.servers.cluster() : null);
-        Loop.open(vertx, admin).every(Duration.ofSeconds(1), topology::refresh);
+        this.refreshing = Loop.open(vertx, admin).every(Duration.ofSeconds(1), topology::refresh);
     }
 
     /** Loads the index unless it is reused, then ages it. */
@@ -121,6 +128,17 @@ final class Bench implements AutoCloseable {
         throw new IOException("the loaded catalog is not on every copy: " + first);
     }
 
+    /** Among hundreds of nodes, most polls would otherwise be the first on their connection, and its handshake count as lag. */
+    void connectMarkers() {
+        Client client = markerLoop.client();
+        Request hello = Request.get("/").within(Duration.ofSeconds(2));
+        markerLoop
+                .ask(() -> Future.join(client.endpoints().stream()
+                        .map(node -> client.sendOnce(node, hello))
+                        .toList()))
+                .await();
+    }
+
     void auditInto(Meter meter) throws InterruptedException, ExecutionException {
         Audit.Findings findings = audit();
         meter.countAlways(Count.AUDITED_COPIES, findings.copies());
@@ -131,7 +149,7 @@ final class Bench implements AutoCloseable {
     }
 
     List<Loop> searchLoops(int count) {
-        while (searchLoops.size() < count) searchLoops.add(Loop.open(vertx, searchClients.get()));
+        while (searchLoops.size() < count) searchLoops.add(Loop.open(vertx, quickClients.get()));
         return List.copyOf(searchLoops.subList(0, count));
     }
 
@@ -146,6 +164,7 @@ final class Bench implements AutoCloseable {
 
     @Override
     public void close() {
+        vertx.cancelTimer(refreshing);
         vertx.close().await();
     }
 

@@ -71,6 +71,7 @@ public final class BenchCommand implements Callable<Integer> {
             if (loadOnly && traffic.part().count() > 1) return 0;
             bench.awaitLoaded();
             if (loadOnly) return 0;
+            bench.connectMarkers();
             Period.Observer observer = row -> observe(row, timeline);
             Period.Rates rates = new Period.Rates(traffic.updatesPerSecond(), traffic.searchesPerSecond());
             if (search.raise != null) return findMax(bench, rates, observer);

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Client {
     private static final int CONNECTIONS_PER_ENDPOINT = 256;
-    private static final int QUICK_TLS_CONNECTIONS_PER_ENDPOINT = 16;
     private static final int WAITING_PER_ENDPOINT = 8_192;
     private static final int ATTEMPTS = 3;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -45,9 +44,9 @@ public final class Client {
      * For many quick requests. Over TLS it keeps a few connections for long: with no such limit a short stall opens hundreds,
      * and their handshakes stall both ends for seconds.
      */
-    public static Client forQuickRequests(Vertx vertx, List<Endpoint> endpoints, Access access) {
+    public static Client forQuickRequests(Vertx vertx, List<Endpoint> endpoints, Access access, int tlsConnections) {
         return endpoints.stream().anyMatch(endpoint -> endpoint.tls)
-                ? new Client(vertx, endpoints, access, QUICK_TLS_CONNECTIONS_PER_ENDPOINT, Duration.ofMinutes(5))
+                ? new Client(vertx, endpoints, access, tlsConnections, Duration.ofHours(1))
                 : new Client(vertx, endpoints, access);
     }
 

@@ -95,7 +95,10 @@ public final class Meter {
             Histogram histogram = series.second.getIntervalHistogram();
             if (histogram.getTotalCount() > 0) Timelines.put(row, timing, histogram);
         });
-        new TreeMap<>(secondCounts).forEach((key, count) -> row.put(key, count.sumThenReset()));
+        new TreeMap<>(secondCounts).forEach((key, count) -> {
+            long amount = count.sumThenReset();
+            if (amount != 0) row.put(key, amount);
+        });
         return row;
     }
 

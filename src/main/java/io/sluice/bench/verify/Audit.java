@@ -3,11 +3,13 @@ package io.sluice.bench.verify;
 import io.sluice.bench.traffic.Listing;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.client.Client;
+import io.sluice.client.Reply;
 import io.sluice.client.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +31,8 @@ import java.util.stream.Stream;
 public final class Audit {
     private static final int IDS_PER_SEARCH = 1_000;
     private static final int THREADS = 16;
+    private static final int ATTEMPTS_WHEN_BUSY = 20;
+    private static final Duration PAUSE_WHEN_BUSY = Duration.ofMillis(500);
 
     /** A copy that could not be read is not known to be wrong, and is no pass either. */
     public record Findings(long copies, long items, List<String> wrong, List<String> unreadable) {
@@ -69,10 +74,13 @@ public final class Audit {
                 ledger.items().stream().collect(Collectors.groupingBy(market::shardOfItem));
         Map<Integer, List<Integer>> sellers =
                 IntStream.range(0, market.sellers()).boxed().collect(Collectors.groupingBy(market::shardOfSeller));
+        // The parts of a run audit at once, and in one order they would all ask the same few nodes.
+        List<Integer> order = IntStream.range(0, market.shards()).boxed().collect(Collectors.toList());
+        Collections.shuffle(order);
         topology.refresh().await();
         try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-            List<Future<Findings>> shards = IntStream.range(0, market.shards())
-                    .mapToObj(shard -> threads.submit(() -> auditUntil(
+            List<Future<Findings>> shards = order.stream()
+                    .map(shard -> threads.submit(() -> auditUntil(
                             deadline,
                             shard,
                             written.getOrDefault(shard, List.of()),
@@ -146,8 +154,12 @@ public final class Audit {
     }
 
     private Answer search(int shard, String node, String body) throws IOException {
-        return Answer.complete(client.send(topology.endpointOf(node), topology.searchOf(shard, node, body))
-                .await());
+        for (int attempt = 1; ; attempt++) {
+            Reply reply = client.send(topology.endpointOf(node), topology.searchOf(shard, node, body))
+                    .await();
+            if (reply.status() != 429 || attempt == ATTEMPTS_WHEN_BUSY) return Answer.complete(reply);
+            LockSupport.parkNanos(PAUSE_WHEN_BUSY.toNanos());
+        }
     }
 
     private static Findings unreadable(String why) {

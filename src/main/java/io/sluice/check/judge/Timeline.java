@@ -1,12 +1,12 @@
 package io.sluice.check.judge;
 
-import io.sluice.check.history.Event.Logged;
-import java.util.ArrayList;
 import io.sluice.check.history.Event.Delete;
+import io.sluice.check.history.Event.Logged;
 import io.sluice.check.history.Event.Manifest;
 import io.sluice.check.history.Event.Owner;
 import io.sluice.check.history.Event.Revision;
 import io.sluice.common.CheckpointId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
