@@ -32,6 +32,11 @@ interface Aggregation {
     @FunctionalInterface
     interface Reader {
         void collect(int doc, Tally tally) throws IOException;
+
+        /** Takes a whole batch if it has a quicker way. If it returns false, it has taken nothing. */
+        default boolean tookAll(Batch batch, Tally tally) throws IOException {
+            return false;
+        }
     }
 
     /** What one aggregation has counted within one parent bucket. One thread uses it at a time. */

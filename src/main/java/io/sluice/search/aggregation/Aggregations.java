@@ -1,5 +1,6 @@
 package io.sluice.search.aggregation;
 
+import org.apache.lucene.search.DocIdStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
@@ -132,6 +133,7 @@ public final class Aggregations {
     /** Counts a shard's documents into a search's bucket, for either the global aggregations or the others. */
     public Collector collector(Scope scope, Bucket root, boolean global) throws IOException {
         Bound bound = bind(scope, aggregation -> isGlobal(aggregation) == global);
+        Batch batch = scope.workspace().batch;
         return new SimpleCollector() {
             private @Nullable LeafReaderContext segment;
             private @Nullable Filler filler;
@@ -144,9 +146,27 @@ public final class Aggregations {
 
             @Override
             public void collect(int doc) throws IOException {
+                batch.add(doc);
+                if (batch.isFull()) countBatch();
+            }
+
+            @Override
+            public void collect(DocIdStream stream) throws IOException {
+                while (batch.addSome(stream)) {
+                    if (batch.isFull()) countBatch();
+                }
+            }
+
+            @Override
+            public void finish() throws IOException {
                 // Most of a shard's small segments hold no match, and opening their values would be the main cost.
+                if (batch.size > 0) countBatch();
+            }
+
+            private void countBatch() throws IOException {
                 if (filler == null) filler = bound.open(Objects.requireNonNull(segment));
-                filler.collect(doc, root);
+                filler.collect(batch, root, scope.pulse());
+                batch.size = 0;
             }
 
             @Override
@@ -185,6 +205,15 @@ public final class Aggregations {
         void collect(int doc, Bucket bucket) throws IOException {
             bucket.count++;
             collectChildren(doc, bucket);
+        }
+
+        void collect(Batch batch, Bucket bucket, Runnable pulse) throws IOException {
+            bucket.count += batch.size;
+            for (int i = 0; i < readers.length; i++) {
+                pulse.run();
+                if (readers[i].tookAll(batch, bucket.tallies[i])) continue;
+                for (int at = 0; at < batch.size; at++) readers[i].collect(batch.docs[at], bucket.tallies[i]);
+            }
         }
 
         void collectChildren(int doc, Bucket bucket) throws IOException {

@@ -1,5 +1,6 @@
 package io.sluice.search.aggregation;
 
+import java.util.function.ObjIntConsumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.field.MappedAddress;
 import io.sluice.mapping.field.MappedField;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 record KeywordColumn(@Nullable MappedField field, @Nullable String missing, SegmentTerms dictionaries)
         implements Column {
+    /** With more terms than this for each match, a table of counts costs more than it saves. */
+    private static final int TERMS_PER_MATCH = 16;
+
     @Override
     public Object keyOf(JsonNode value) {
         return field instanceof MappedAddress addresses ? addresses.canonical(value.asText()) : value.asText();
@@ -38,6 +42,27 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Segm
     public void forEachKey(LeafReaderContext segment, Consumer<Object> action) throws IOException {
         Ordinals ordinals = open(segment);
         for (int ordinal = 0; ordinal < ordinals.size(); ordinal++) action.accept(ordinals.term(ordinal));
+    }
+
+    /** Passes on each term of the batch with a count, perhaps in parts. It returns false if the terms are not in memory. */
+    boolean countAll(
+            Batch batch, LeafReaderContext segment, Ordinals ordinals, SegmentColumns columns, ObjIntConsumer<String> counted)
+            throws IOException {
+        char[] column = field == null ? null : columns.ordinals(segment.reader(), field.name(), batch.size);
+        if (column == null) return false;
+        if (batch.size < ordinals.size() / TERMS_PER_MATCH) {
+            for (int at = 0; at < batch.size; at++) {
+                int ordinal = column[batch.docs[at]];
+                if (ordinal < ordinals.size()) counted.accept(ordinals.term(ordinal), 1);
+            }
+            return true;
+        }
+        int[] counts = new int[ordinals.realTerms + 1];
+        for (int at = 0; at < batch.size; at++) counts[column[batch.docs[at]]]++;
+        for (int ordinal = 0; ordinal < ordinals.size(); ordinal++) {
+            if (counts[ordinal] > 0) counted.accept(ordinals.term(ordinal), counts[ordinal]);
+        }
+        return true;
     }
 
     /** One segment's terms by their numbers in it. The {@code missing} term comes after the real ones. */

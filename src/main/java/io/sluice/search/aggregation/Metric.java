@@ -44,10 +44,19 @@ final class Metric implements Aggregation {
         NumberColumn column = source.numbers(scope);
         return segment -> {
             NumberColumn.Numbers values = column.open(segment);
-            return (doc, tally) -> {
-                for (int left = values.advance(doc); left > 0; left--) {
-                    double value = values.next();
-                    ((Stats) tally).add(1, value, value, value);
+            return new Reader() {
+                @Override
+                public void collect(int doc, Tally tally) throws IOException {
+                    for (int left = values.advance(doc); left > 0; left--) ((Stats) tally).add(values.next());
+                }
+
+                @Override
+                public boolean tookAll(Batch batch, Tally tally) throws IOException {
+                    int count = column.readAll(batch, segment, scope.columns());
+                    if (count < 0) return false;
+                    double[] numbers = batch.numbers();
+                    for (int i = 0; i < count; i++) ((Stats) tally).add(numbers[i]);
+                    return true;
                 }
             };
         };
@@ -69,6 +78,10 @@ final class Metric implements Aggregation {
 
         /** What rounding has dropped from the sum, as in Kahan's summation. */
         private double dropped;
+
+        void add(double value) {
+            add(1, value, value, value);
+        }
 
         void add(long values, double least, double most, double total) {
             count += values;

@@ -58,6 +58,20 @@ final class NumberColumn implements Column {
         }
     }
 
+    /** Puts the batch's values into {@link Batch#numbers}, and returns how many there are. -1 if they are not in memory. */
+    int readAll(Batch batch, LeafReaderContext segment, SegmentColumns columns) throws IOException {
+        long[] column = mapped ? columns.numbers(segment.reader(), field.name(), batch.size) : null;
+        if (column == null) return -1;
+        double[] numbers = batch.numbers();
+        int count = 0;
+        for (int at = 0; at < batch.size; at++) {
+            long value = column[batch.docs[at]];
+            if (value != SegmentColumns.NO_NUMBER) numbers[count++] = field.decode(value);
+            else if (missing != null) numbers[count++] = missing.doubleValue();
+        }
+        return count;
+    }
+
     /** One segment's values. */
     final class Numbers implements Cursor {
         private final SortedNumericDocValues values;

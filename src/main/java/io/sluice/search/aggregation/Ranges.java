@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A bucket for each of several ranges, which include their {@code from} and not their {@code to}. */
 final class Ranges implements Aggregation {
+    /** With more ranges, a pass over the values for each is slower than placing each value. */
+    private static final int MAX_PASSES = 16;
+
     private record Range(
             @Nullable String key,
             @Nullable JsonNode from,
@@ -35,7 +38,14 @@ final class Ranges implements Aggregation {
     }
 
     /** A range's ends as numbers, and its position in the request. */
-    private record Span(int position, double from, double to) {}
+    private record Span(int position, double from, double to) {
+        /** The values come in no order, so it avoids a branch that the processor could not predict. */
+        int count(double[] values, int length) {
+            int inside = 0;
+            for (int i = 0; i < length; i++) inside += (from <= values[i] ? 1 : 0) & (values[i] < to ? 1 : 0);
+            return inside;
+        }
+    }
 
     private final String type;
     private final FieldSource source;
@@ -81,7 +91,9 @@ final class Ranges implements Aggregation {
         return segment -> {
             NumberColumn.Numbers values = column.open(segment);
             Aggregations.Filler filler = bound.open(segment);
-            return (doc, tally) -> {
+            return new Reader() {
+                @Override
+                public void collect(int doc, Tally tally) throws IOException {
                 // Values and spans both rise, so a span that one value has reached is settled for the later ones.
                 int next = 0;
                 for (int left = values.advance(doc); left > 0; left--) {
@@ -90,6 +102,17 @@ final class Ranges implements Aggregation {
                         if (value < spans[next].to())
                             filler.collect(doc, ((FixedBuckets) tally).bucket(spans[next].position()));
                     }
+                }
+                }
+
+                @Override
+                public boolean tookAll(Batch batch, Tally tally) throws IOException {
+                    if (!children.isEmpty() || spans.length > MAX_PASSES) return false;
+                    int count = column.readAll(batch, segment, scope.columns());
+                    if (count < 0) return false;
+                    for (Span span : spans)
+                        ((FixedBuckets) tally).bucket(span.position()).count += span.count(batch.numbers(), count);
+                    return true;
                 }
             };
         };

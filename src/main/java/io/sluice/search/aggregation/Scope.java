@@ -21,6 +21,7 @@ public record Scope(
         Function<JsonNode, Query> queries,
         LongSupplier nowMillis,
         SegmentTerms terms,
+        SegmentColumns columns,
         Workspace workspace,
         Runnable pulse,
         Function<SearchRequest, HitPicker> pickers) {}

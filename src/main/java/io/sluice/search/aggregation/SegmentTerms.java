@@ -52,7 +52,8 @@ public final class SegmentTerms {
         TermsEnum source = values.termsEnum();
         int bytes = 0;
         for (BytesRef term = source.next(); term != null; term = source.next()) {
-            terms.add(term.utf8ToString());
+            // With one string for a term in all segments, finding its bucket compares no characters.
+            terms.add(term.utf8ToString().intern());
             bytes += bytes(terms.getLast());
             if (bytes > MAX_BYTES_PER_FIELD) return new String[0];
         }

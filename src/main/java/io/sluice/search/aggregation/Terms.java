@@ -89,11 +89,26 @@ final class Terms implements Aggregation {
             throws IOException {
         KeywordColumn.Ordinals ordinals = keywords.open(segment);
         boolean mostAreDropped = !children.isEmpty() && !order.usesChildren() && ordinals.size() / 2 > nodeSize;
-        return new ByOrdinal(
+        Reader oneByOne = new ByOrdinal(
                 ordinals,
                 wanted,
                 bound.open(segment),
                 mostAreDropped ? table -> new Postponed(keywords, bound, segment, table, scope) : null);
+        if (!children.isEmpty()) return oneByOne;
+        return new Reader() {
+            @Override
+            public void collect(int doc, Tally tally) throws IOException {
+                oneByOne.collect(doc, tally);
+            }
+
+            @Override
+            public boolean tookAll(Batch batch, Tally tally) throws IOException {
+                return keywords.countAll(batch, segment, ordinals, scope.columns(), (term, count) -> {
+                    Bucket bucket = ((Counts) tally).bucketIf(wanted, term);
+                    if (bucket != null) bucket.count += count;
+                });
+            }
+        };
     }
 
     private void noteEveryKey(Scope scope, Column column, Predicate<Object> wanted) throws IOException {

@@ -16,6 +16,8 @@ public final class Workspace {
     private final IdentityHashMap<Aggregation, Set<Object>> knownKeys = new IdentityHashMap<>(2);
     private long usedBytes;
 
+    final Batch batch = new Batch();
+
     /** The limit is raised to what the largest allowed answer needs. */
     public Workspace(long limitBytes) {
         this.limitBytes = Math.max(limitBytes, 2L * MAX_BUCKETS * BYTES_PER_BUCKET);

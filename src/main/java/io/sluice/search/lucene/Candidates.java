@@ -1,5 +1,8 @@
 package io.sluice.search.lucene;
 
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.search.PointRangeQuery;
+import io.sluice.search.aggregation.SegmentColumns;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
@@ -56,6 +59,22 @@ final class Candidates {
 
     void keep(Weight filter) throws IOException {
         sift(filter, true, null);
+    }
+
+    /** Keeps those in a range of a field whose doc values are its points. It returns false if they are not in memory. */
+    boolean keptFromMemory(PointRangeQuery range, SegmentColumns columns) throws IOException {
+        long[] values = columns.numbers(segment.reader(), range.getField(), size);
+        if (values == null) return false;
+        long least = Math.max(SegmentColumns.NO_NUMBER + 1, LongPoint.decodeDimension(range.getLowerPoint(), 0));
+        long most = LongPoint.decodeDimension(range.getUpperPoint(), 0);
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            long value = values[docs[i]];
+            docs[kept] = docs[i];
+            kept += (least <= value ? 1 : 0) & (value <= most ? 1 : 0);
+        }
+        size = kept;
+        return true;
     }
 
     void drop(Weight exclusion) throws IOException {

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.common.Encoder;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.search.aggregation.Aggregations;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Searches several shards as one. Any thread may call it.
  *
- * <p>It keeps what outlasts a refresh: compiled requests, and for each segment the documents that a frequent filter matches and
- * the terms of facet fields. Deletes are applied afterwards. Scores are never kept, since every checkpoint changes the
+ * <p>It keeps what outlasts a refresh: compiled requests, and for each segment the documents that a frequent filter matches, and
+ * the terms and values of facet fields. Deletes are applied afterwards. Scores are never kept, since every checkpoint changes the
  * statistics behind them.
  */
 public final class LuceneSearch {
@@ -48,6 +49,7 @@ public final class LuceneSearch {
     private final MemoryShares memory;
     private final Plans plans;
     private final SegmentTerms terms;
+    private final SegmentColumns columns;
     private final LRUQueryCache filters;
     private final QueryCachingPolicy frequentFilters = new UsageTrackingQueryCachingPolicy(FILTER_HISTORY);
 
@@ -58,6 +60,7 @@ public final class LuceneSearch {
         this.memory = memory;
         this.plans = new Plans(memory.plans());
         this.terms = new SegmentTerms(memory.facetTerms());
+        this.columns = new SegmentColumns(memory.columns());
         this.filters = new LRUQueryCache(
                 MAX_CACHED_FILTERS,
                 memory.filters(),
@@ -128,7 +131,7 @@ public final class LuceneSearch {
             this.request = task.body().request();
             this.pulse = pulse;
             for (OpenShard shard : shards) {
-                ShardScanner scanner = new ShardScanner(shard.rank(), shard.reader(), pulse);
+                ShardScanner scanner = new ShardScanner(shard.rank(), shard.reader(), columns, pulse);
                 scanner.setQueryCache(filters);
                 scanner.setQueryCachingPolicy(frequentFilters);
                 byRank.put(
@@ -167,6 +170,7 @@ public final class LuceneSearch {
                     plan::filter,
                     plan::now,
                     terms,
+                    columns,
                     workspace,
                     pulse::beat,
                     hits -> new BucketHits(new Plan(hits, plan), counted, part.scanner, pulse));

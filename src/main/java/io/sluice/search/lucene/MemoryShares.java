@@ -2,7 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.common.SluiceException;
 
-/** How searching divides a node's heap, in bytes. The caches come to about a ninth of it. */
+/** How searching divides a node's heap, in bytes. The caches come to about a seventh of it. */
 public record MemoryShares(long heapBytes) {
     public static MemoryShares ofThisProcess() {
         return new MemoryShares(Runtime.getRuntime().maxMemory());
@@ -18,6 +18,10 @@ public record MemoryShares(long heapBytes) {
 
     long facetTerms() {
         return heapBytes / 64;
+    }
+
+    long columns() {
+        return heapBytes / 32;
     }
 
     long filters() {

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.aggregation.SegmentColumns;
 import java.io.IOException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -15,13 +16,15 @@ final class ShardScanner extends IndexSearcher {
     private static final int LARGE_SEGMENT_DOCS = 100_000;
 
     final int rank;
+    private final SegmentColumns columns;
     private final Pulse pulse;
     private @Nullable Conjunction listedFor;
     private @Nullable Shortlist shortlist;
 
-    ShardScanner(int rank, DirectoryReader reader, Pulse pulse) {
+    ShardScanner(int rank, DirectoryReader reader, SegmentColumns columns, Pulse pulse) {
         super(reader);
         this.rank = rank;
+        this.columns = columns;
         this.pulse = pulse;
     }
 
@@ -29,7 +32,7 @@ final class ShardScanner extends IndexSearcher {
     @Nullable
     Shortlist shortlist(Conjunction query) throws IOException {
         if (!query.equals(listedFor)) {
-            shortlist = Shortlist.of(query, this, pulse);
+            shortlist = Shortlist.of(query, this, columns, pulse);
             listedFor = query;
         }
         return shortlist;

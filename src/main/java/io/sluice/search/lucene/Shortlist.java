@@ -1,5 +1,7 @@
 package io.sluice.search.lucene;
 
+import org.apache.lucene.search.PointRangeQuery;
+import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.search.lucene.Conjunction.Lead;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,7 +37,7 @@ final class Shortlist {
     }
 
     /** Null if no term is rare enough. */
-    static @Nullable Shortlist of(Conjunction query, IndexSearcher searcher, Pulse pulse) throws IOException {
+    static @Nullable Shortlist of(Conjunction query, IndexSearcher searcher, SegmentColumns columns, Pulse pulse) throws IOException {
         if (query.leads.isEmpty() || searcher.getLeafContexts().isEmpty()) return null;
         Lead lead = rarest(query.leads, searcher.getLeafContexts());
         List<Candidates> segments = list(lead, searcher.getLeafContexts());
@@ -43,7 +45,7 @@ final class Shortlist {
         Shortlist shortlist = new Shortlist(segments);
         for (Query filter : query.filters) {
             if (filter.equals(lead.clause())) continue;
-            if (shortlist.size() > 0) shortlist.check(checker(filter, searcher), Candidates::keep, pulse);
+            if (shortlist.size() > 0) shortlist.check(checker(filter, searcher), keeping(filter, columns), pulse);
         }
         for (Query exclusion : query.exclusions) {
             if (shortlist.size() > 0) shortlist.check(checker(exclusion, searcher), Candidates::drop, pulse);
@@ -103,6 +105,14 @@ final class Shortlist {
             case TermQuery term -> term.createWeight(searcher, mode, 1);
             case IndexOrDocValuesQuery either -> either.getRandomAccessQuery().createWeight(searcher, mode, 1);
             default -> searcher.createWeight(searcher.rewrite(query), mode, 1);
+        };
+    }
+
+    private static Check keeping(Query filter, SegmentColumns columns) {
+        if (!(filter instanceof IndexOrDocValuesQuery either && either.getIndexQuery() instanceof PointRangeQuery range)
+                || range.getBytesPerDim() != Long.BYTES) return Candidates::keep;
+        return (candidates, weight) -> {
+            if (!candidates.keptFromMemory(range, columns)) candidates.keep(weight);
         };
     }
 
