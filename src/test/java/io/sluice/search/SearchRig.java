@@ -43,6 +43,11 @@ final class SearchRig implements Closeable {
     private volatile CompletableFuture<Void> nextPublication = new CompletableFuture<>();
 
     SearchRig(Path root, int shardCount) throws IOException {
+        this(root, shardCount, 2);
+    }
+
+    /** With more groups, the shards take turns among {@code a}, {@code b}, {@code c} and so on. */
+    SearchRig(Path root, int shardCount, int groups) throws IOException {
         catalog = new FakeCatalog(shardCount, MAPPINGS);
         schema = Schema.of(catalog.index().settings(), catalog.index().mappings());
         for (int i = 0; i < shardCount; i++) {
@@ -51,12 +56,18 @@ final class SearchRig implements Closeable {
                     .put(
                             catalog.index().shard(i),
                             new Layout.Assignment(
-                                    "p", 0, false, i % 2 == 0 ? List.of("a1", "a2") : List.of("b1", "b2"), List.of()));
+                                    "p", 0, false, replicas(i % groups), List.of()));
         }
-        for (String name : List.of("client", "p", "a1", "a2", "b1", "b2")) {
+        List<String> names = new ArrayList<>(List.of("client", "p"));
+        for (int group = 0; group < groups; group++) names.addAll(replicas(group));
+        for (String name : names) {
             layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false));
             nodes.put(name, new RigNode(name, this));
         }
+    }
+
+    private static List<String> replicas(int group) {
+        return List.of((char) ('a' + group) + "1", (char) ('a' + group) + "2");
     }
 
     static JsonNode json(String singleQuoted) {

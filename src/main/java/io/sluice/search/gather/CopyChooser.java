@@ -129,9 +129,16 @@ public final class CopyChooser {
         if (shardsGiven >= AGGREGATED_SHARDS_PER_CALL
                 && !search.task().body().request().aggregations().isEmpty()) return COST_OF_A_FULL_CALL * shardsGiven;
         if (local) return -2;
+        if (search.spread() && shardsGiven == 0) return 2 * peer.straggling(now) + affinity(peer, search);
         // The jitter keeps every gatherer from turning to the same node at once.
         return shardsGiven > 0
                 ? -1
                 : peer.cost(now) * ThreadLocalRandom.current().nextDouble(1, 1.5);
+    }
+
+    /** From 0 to 1, and the same on every gatherer, so that a popular search goes where its result and filters are cached. */
+    private static double affinity(Peer peer, Search search) {
+        long mixed = BitMixer.mix64((long) search.task().body().hashCode() << 32 ^ peer.name.hashCode());
+        return (double) (mixed >>> 11) * 0x1p-53;
     }
 }

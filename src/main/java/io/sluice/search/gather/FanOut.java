@@ -1,5 +1,6 @@
 package io.sluice.search.gather;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Failures;
 import io.sluice.common.SluiceException;
@@ -41,15 +42,17 @@ final class FanOut {
     private final Peers peers;
     private final long deadlineNanos;
     private final boolean oneRound;
+    private final boolean fullCounts;
     private final CompletableFuture<List<Part>> outcome = new CompletableFuture<>();
 
-    /** With {@code oneRound}, every hit is fetched along with the query. */
-    FanOut(Search search, CopyChooser chooser, Peers peers, long deadlineNanos, boolean oneRound) {
+    /** With {@code oneRound}, every hit is fetched along with the query. With {@code fullCounts}, each call counts as far as the request says. */
+    FanOut(Search search, CopyChooser chooser, Peers peers, long deadlineNanos, boolean oneRound, boolean fullCounts) {
         this.search = search;
         this.chooser = chooser;
         this.peers = peers;
         this.deadlineNanos = deadlineNanos;
         this.oneRound = oneRound;
+        this.fullCounts = fullCounts;
     }
 
     /** Fails for a request that no copy could take, or for a shard that must not be missing. Then it cancels the other calls. */
@@ -75,7 +78,8 @@ final class FanOut {
                 attempts.computeIfAbsent(choice.peer(), peer -> new Attempt(peer, spare))
                         .add(target, choice.tier());
         }
-        for (Attempt attempt : attempts.values()) parts.add(attempt.start(attempts.size()));
+        Pace pace = attempts.size() >= Pace.MIN_CALLS ? new Pace(attempts.size()) : null;
+        for (Attempt attempt : attempts.values()) parts.add(attempt.start(attempts.size(), pace));
         if (parts.size() == 1) return parts.getFirst();
         return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ ->
@@ -121,13 +125,14 @@ final class FanOut {
             patient |= target.patient();
         }
 
-        CompletableFuture<List<Part>> start(int calls) {
+        CompletableFuture<List<Part>> start(int calls, @Nullable Pace pace) {
             CompletableFuture<NodeAnswer> reply = peer.searcher.query(new NodeQuery(
                     search.task(),
                     targets.stream().map(Target::shard).toList(),
                     share(targets.size(), calls),
+                    fullCounts ? search.task().body().request().countLimit() : search.countLimitFor(targets.size()),
                     patient));
-            peers.watch(peer, reply, search.task().wide(), !patient, deadlineNanos, this);
+            peers.watch(peer, reply, search.task().wide(), !patient, pace, deadlineNanos, this);
             Cancellable.cancelWhenDone(outcome, reply);
             Cancellable.cancelWhenDone(result, reply);
             reply.whenComplete((answer, failure) -> {

@@ -51,7 +51,7 @@ final class FetchRound implements Peers.Listener {
                     search.task(),
                     shards,
                     positions.stream().map(position -> page[position]).toList()));
-            peers.watch(peer, reply, false, false, deadlineNanos, this);
+            peers.watch(peer, reply, false, false, null, deadlineNanos, this);
             Cancellable.cancelWhenDone(outcome, reply);
             calls.add(reply.thenAccept(json -> {
                 for (int i = 0; i < json.size(); i++)

@@ -88,6 +88,7 @@ public final class Gatherer {
         private final long startNanos = System.nanoTime();
         private final long deadlineNanos;
         private volatile boolean lastTry;
+        private volatile boolean fullCounts;
 
         Run(Search search) {
             this.search = search;
@@ -96,18 +97,36 @@ public final class Gatherer {
 
         void query() {
             step(
-                    new FanOut(search, chooser, peers, deadlineNanos, lastTry).run(),
+                    new FanOut(search, chooser, peers, deadlineNanos, lastTry, fullCounts).run(),
                     this::queried,
                     result::completeExceptionally);
         }
 
         private void queried(List<Part> parts) {
-            if (worthWaiting(parts)) SOON.execute(this::query);
-            else
+            if (worthWaiting(parts)) {
+                SOON.execute(this::query);
+            } else if (!fullCounts && countedTooFew(parts)) {
+                fullCounts = true;
+                query();
+            } else {
                 step(
                         FetchRound.run(search, merge(search, parts), peers, deadlineNanos),
                         this::fetched,
                         this::startOver);
+            }
+        }
+
+        /** Whether a node stopped counting, though all together have not passed the limit. See {@link Search#countLimitFor}. */
+        private boolean countedTooFew(List<Part> parts) {
+            long total = 0;
+            boolean stopped = false;
+            for (Part part : parts) {
+                if (!(part instanceof Part.Answered answered)) continue;
+                Matches matches = answered.answer().findings().matches();
+                total += matches.total();
+                stopped |= matches.atLeast();
+            }
+            return search.spread() && stopped && total <= search.task().body().request().countLimit();
         }
 
         private boolean worthWaiting(List<Part> parts) {

@@ -13,6 +13,7 @@ final class Peer {
     private static final long MIN_SLOW_NANOS = 10_000_000;
     private static final long PING_INTERVAL_NANOS = 100_000_000;
     private static final long REFUSAL_MEMORY_NANOS = 500_000_000;
+    private static final long STRAGGLE_MEMORY_NANOS = 8_000_000_000L;
     private static final double HALF_LIFE_NANOS = 1e9;
     private static final double WEIGHT_OF_LATEST = 0.1;
     private static final double FLOOR_NANOS = 200_000;
@@ -30,11 +31,13 @@ final class Peer {
     private boolean pinging;
     private boolean owesPing;
     private long owedSince;
+    private long straggledAt;
 
     Peer(String name, ShardSearcher searcher, long now) {
         this.name = name;
         this.searcher = searcher;
         this.lastHeard = now;
+        this.straggledAt = now - STRAGGLE_MEMORY_NANOS;
         this.lastMeasured = now;
         this.lastPinged = now - PING_INTERVAL_NANOS;
     }
@@ -73,6 +76,16 @@ final class Peer {
     /** The expected wait, for comparing nodes. */
     synchronized double cost(long now) {
         return (FLOOR_NANOS + recentNanos(now)) * (1 + outstanding) + (owesPing ? (double) (now - owedSince) : 0);
+    }
+
+    /** It was later than a search's other nodes, or too busy. */
+    synchronized void straggled(long now) {
+        straggledAt = now;
+    }
+
+    /** From 1 if it has just straggled, down to 0 when that is forgotten. */
+    synchronized double straggling(long now) {
+        return Math.max(0, 1 - (double) (now - straggledAt) / STRAGGLE_MEMORY_NANOS);
     }
 
     /** How long one more cheap call would take, allowing for calls whose delay has not been measured yet. */

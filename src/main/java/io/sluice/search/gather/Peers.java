@@ -1,5 +1,6 @@
 package io.sluice.search.gather;
 
+import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.cluster.ClusterView;
@@ -25,6 +26,9 @@ public final class Peers {
 
     /** A call to a silent node is noticed within this time plus {@link Peer#SILENCE_NANOS}. */
     private static final long PING_AFTER_NANOS = 20_000_000;
+
+    /** Otherwise every costly search would ping all its nodes. */
+    private static final long PING_MANY_AFTER_NANOS = 150_000_000;
 
     private static final int CALLS_PER_EXTRA = 20;
     private static final int MAX_SAVED_EXTRAS = 50;
@@ -83,17 +87,22 @@ public final class Peers {
      * Follows a call until it ends.
      *
      * @param typical whether its duration says something about the node, which waiting for a token does not
+     * @param pace that of its search's other calls, if it has many
      */
     void watch(
             Peer peer,
             CompletableFuture<?> reply,
             boolean wide,
             boolean typical,
+            @Nullable Pace pace,
             long deadlineNanos,
             Listener listener) {
         if (credit.get() < CALLS_PER_EXTRA * MAX_SAVED_EXTRAS) credit.incrementAndGet();
-        if (reply.isDone() && !reply.isCompletedExceptionally()) return;
-        Call call = new Call(peer, peer.slowNanos(wide), deadlineNanos, listener);
+        if (reply.isDone() && !reply.isCompletedExceptionally()) {
+            if (pace != null) pace.answered(0);
+            return;
+        }
+        Call call = new Call(peer, peer.slowNanos(wide), pace, deadlineNanos, listener);
         calls.add(call);
         ticker.wake();
         peer.callStarted();
@@ -103,13 +112,17 @@ public final class Peers {
             long now = System.nanoTime();
             long took = now - call.startNanos;
             Throwable cause = failure == null ? null : Failures.unwrap(failure);
+            if (pace != null) pace.answered(took);
             if (cause == null) peer.heard(now);
             if (cause instanceof UnreachableException) peer.unreachable(now);
             // A quick refusal must not make a busy node look fast, and a call that lost to its hedge was at least this
             // slow.
-            if (cause instanceof SluiceException refusal && refusal.status() == 429)
+            if (cause instanceof SluiceException refusal && refusal.status() == 429) {
                 peer.measured(call.slowNanos, wide, now);
-            else if (typical && (cause == null || took > call.slowNanos)) peer.measured(took, wide, now);
+                peer.straggled(now);
+            } else if (typical && (cause == null || took > call.slowNanos)) {
+                peer.measured(took, wide, now);
+            }
         });
     }
 
@@ -141,14 +154,16 @@ public final class Peers {
         private final long startNanos = System.nanoTime();
         private final Peer peer;
         private final long slowNanos;
+        private final @Nullable Pace pace;
         private final long deadlineNanos;
         private final Listener listener;
         private boolean toldSlow;
         private boolean toldSilent;
 
-        Call(Peer peer, long slowNanos, long deadlineNanos, Listener listener) {
+        Call(Peer peer, long slowNanos, @Nullable Pace pace, long deadlineNanos, Listener listener) {
             this.peer = peer;
             this.slowNanos = slowNanos;
+            this.pace = pace;
             this.deadlineNanos = deadlineNanos;
             this.listener = listener;
         }
@@ -159,13 +174,17 @@ public final class Peers {
                 listener.expired();
                 return;
             }
+            long waited = now - startNanos;
+            boolean slow = pace == null ? waited > slowNanos : pace.isLate(waited);
             // A long search on a live node is silent too, and only a ping tells the two apart.
-            if (now - startNanos > PING_AFTER_NANOS && !peer.equals(self)) ping(peer, now - PING_AFTER_NANOS, now);
+            boolean doubtful = waited > (pace == null || slow ? PING_AFTER_NANOS : PING_MANY_AFTER_NANOS);
+            if (doubtful && !peer.equals(self)) ping(peer, now - PING_AFTER_NANOS, now);
             if (!toldSilent && peer.silent(now)) {
                 toldSilent = true;
                 listener.silent();
-            } else if (!toldSlow && now - startNanos > slowNanos) {
+            } else if (!toldSlow && slow) {
                 toldSlow = true;
+                if (pace != null) peer.straggled(now);
                 listener.slow();
             }
         }

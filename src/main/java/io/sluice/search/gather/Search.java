@@ -1,5 +1,6 @@
 package io.sluice.search.gather;
 
+import io.sluice.search.request.SearchRequest;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import java.time.Duration;
@@ -13,6 +14,27 @@ import java.util.List;
 public record Search(Task task, List<ShardRef> shards, Preference preference, boolean allowPartial, Duration timeout) {
     /** A search of more shards than this is costly. */
     public static final int MAX_NARROW_SHARDS = 4;
+
+    private static final int MIN_SPREAD_SHARDS = 32;
+
+    /** A call may count this many times its even share of the matches that the request counts. */
+    private static final int UNEVENNESS = 4;
+
+    /** Whether it calls so many nodes that the slowest decides, and each holds a small share of its matches. */
+    boolean spread() {
+        return shards.size() >= MIN_SPREAD_SHARDS;
+    }
+
+    /**
+     * How far a call for so many of the shards counts at first. Lucene skips nothing while it counts, and the answer only needs
+     * all calls together to pass the limit.
+     */
+    int countLimitFor(int shardCount) {
+        int limit = task.body().request().countLimit();
+        // A second round would have no time left after a first that timed out in part.
+        if (!spread() || allowPartial || task.lease() != null || limit <= 0 || limit == SearchRequest.COUNT_ALL) return limit;
+        return (int) Math.min(limit, (long) UNEVENNESS * limit * shardCount / shards.size());
+    }
 
     /** The search that opens a fixed view. It must be whole, or every later page would lack a shard without saying so. */
     public Search under(Task.Lease lease) {

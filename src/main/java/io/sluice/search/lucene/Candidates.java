@@ -61,17 +61,14 @@ final class Candidates {
         sift(filter, true, null);
     }
 
-    /** Keeps those in a range of a field whose doc values are its points. It returns false if they are not in memory. */
-    boolean keptFromMemory(PointRangeQuery range, SegmentColumns columns) throws IOException {
-        long[] values = columns.numbers(segment.reader(), range.getField(), size);
+    /** It returns false if the field's values are not in memory. */
+    boolean keptFromMemory(NumberRange range, SegmentColumns columns) throws IOException {
+        long[] values = columns.numbers(segment.reader(), range.field(), size);
         if (values == null) return false;
-        long least = Math.max(SegmentColumns.NO_NUMBER + 1, LongPoint.decodeDimension(range.getLowerPoint(), 0));
-        long most = LongPoint.decodeDimension(range.getUpperPoint(), 0);
         int kept = 0;
         for (int i = 0; i < size; i++) {
-            long value = values[docs[i]];
             docs[kept] = docs[i];
-            kept += (least <= value ? 1 : 0) & (value <= most ? 1 : 0);
+            kept += range.count(values[docs[i]]);
         }
         size = kept;
         return true;

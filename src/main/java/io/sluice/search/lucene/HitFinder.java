@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import org.apache.lucene.search.TotalHits;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import io.sluice.mapping.field.MappedField;
@@ -70,16 +71,21 @@ final class HitFinder {
 
     /** The total is exact if it is at most the limit. */
     Matches find(int countLimit) throws IOException {
-        if (request.window() == 0) return new Matches(count(countLimit), Float.NaN, List.of());
-        if (plan.collapse != null) return matches(count(countLimit), collapsed(plan.collapse));
+        if (request.window() == 0) return counted(countLimit, List.of());
+        if (plan.collapse != null) return counted(countLimit, collapsed(plan.collapse));
         if (pageEnd != null && !pageEnd.isExact()) {
             TopDocsCollector<?> collector = sorted(null, 0);
             group.scan(plan.hitQuery, pageEnd.onlyLater(collector));
-            return matches(count(countLimit), hits(collector.topDocs()));
+            return counted(countLimit, hits(collector.topDocs()));
         }
         // A collector that has counted enough prepares to skip, which is wasted on matches that are already listed.
         TopDocs top = top(collector(group.isShortlisted(plan.hitQuery) ? Integer.MAX_VALUE : Math.max(0, countLimit)));
-        return matches(top.totalHits.value(), hits(top));
+        return matches(top.totalHits.value(), top.totalHits.relation() != TotalHits.Relation.EQUAL_TO, hits(top));
+    }
+
+    private Matches counted(int countLimit, List<Hit> hits) throws IOException {
+        long total = count(countLimit);
+        return matches(total, total > countLimit, hits);
     }
 
     private List<Hit> hits(TopDocs top) {
@@ -175,13 +181,13 @@ final class HitFinder {
                 Hit.NOT_FETCHED);
     }
 
-    private Matches matches(long total, List<Hit> hits) throws IOException {
-        if (hits.isEmpty()) return new Matches(total, Float.NaN, hits);
+    private Matches matches(long total, boolean atLeast, List<Hit> hits) throws IOException {
+        if (hits.isEmpty()) return new Matches(total, atLeast, Float.NaN, hits);
         if (request.sort().isEmpty() || request.sort().getFirst().isBestScoreFirst())
-            return new Matches(total, hits.getFirst().score(), hits);
-        if (!request.trackScores()) return new Matches(total, Float.NaN, hits);
+            return new Matches(total, atLeast, hits.getFirst().score(), hits);
+        if (!request.trackScores()) return new Matches(total, atLeast, Float.NaN, hits);
         float maxScore = top(new TopScoreDocCollectorManager(1, 0).newCollector()).scoreDocs[0].score;
-        return new Matches(total, maxScore, scored(hits));
+        return new Matches(total, atLeast, maxScore, scored(hits));
     }
 
     private List<Hit> scored(List<Hit> hits) throws IOException {

@@ -69,13 +69,13 @@ public final class LuceneSearch {
     }
 
     /** The shards are in the order of their ranks. */
-    public Result search(Task task, List<OpenShard> shards, Share share, Pulse pulse) throws IOException {
+    public Result search(Task task, List<OpenShard> shards, Share share, int countLimit, Pulse pulse) throws IOException {
         Run run = new Run(task, shards, pulse);
         SearchRequest request = task.body().request();
         // A scroll counts and aggregates on its first page only.
         Bucket root = request.aggregations().isEmpty() || task.after() != null ? null : run.aggregate();
         boolean counted = root != null && request.postFilter() == null;
-        Matches matches = run.find(counted || task.after() != null ? SearchRequest.COUNT_NONE : request.countLimit());
+        Matches matches = run.find(counted || task.after() != null ? SearchRequest.COUNT_NONE : countLimit);
         List<Hit> hits = switch (share) {
             case WHOLE -> run.fetch(matches.hits(), request.from());
             case FETCH_ALL -> run.fetch(matches.hits(), 0);
@@ -87,7 +87,7 @@ public final class LuceneSearch {
         if (task.after() == null) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
         return new Result(
                 new Findings(
-                        new Matches(counted ? run.aggregated : matches.total(), matches.maxScore(), hits),
+                        new Matches(counted ? run.aggregated : matches.total(), !counted && matches.atLeast(), matches.maxScore(), hits),
                         aggregations.toBytes()),
                 run.compiled.values().stream().noneMatch(Plan::usesClock));
     }

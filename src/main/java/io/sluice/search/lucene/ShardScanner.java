@@ -1,5 +1,10 @@
 package io.sluice.search.lucene;
 
+import org.apache.lucene.search.CollectionTerminatedException;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.BulkScorer;
+import org.apache.lucene.util.Bits;
+import java.util.List;
 import io.sluice.search.aggregation.SegmentColumns;
 import java.io.IOException;
 import org.apache.lucene.index.DirectoryReader;
@@ -40,8 +45,36 @@ final class ShardScanner extends IndexSearcher {
 
     void scan(Conjunction query, Collector collector) throws IOException {
         Shortlist few = shortlist(query);
-        if (few == null) scan(query.whole, collector);
-        else few.replay(collector, pulse);
+        if (few != null) {
+            few.replay(collector, pulse);
+            return;
+        }
+        Query words = query.filters.isEmpty() || !query.exclusions.isEmpty() ? null : query.scored;
+        List<Bits> passed = words == null ? null : InRanges.of(query.filters, leafContexts, columns);
+        if (words == null || passed == null) scan(query.whole, collector);
+        else scanAmong(passed, words, collector);
+    }
+
+    private void scanAmong(List<Bits> passed, Query query, Collector collector) throws IOException {
+        Weight weight = createWeight(rewrite(query), collector.scoreMode(), 1);
+        collector.setWeight(weight);
+        for (LeafReaderContext segment : leafContexts) {
+            pulse.beat();
+            BulkScorer scorer = weight.bulkScorer(segment);
+            if (scorer != null) score(scorer, segment, passed.get(segment.ord), collector);
+        }
+    }
+
+    private void score(BulkScorer scorer, LeafReaderContext segment, Bits passed, Collector collector)
+            throws IOException {
+        try {
+            LeafCollector leaf = collector.getLeafCollector(segment);
+            for (int next = 0; next < passed.length(); pulse.beat())
+                next = scorer.score(leaf, passed, next, Math.min(passed.length(), next + LARGE_SEGMENT_DOCS));
+            leaf.finish();
+        } catch (CollectionTerminatedException enough) {
+            // That is how a collector says that it wants no more of this segment.
+        }
     }
 
     void scan(Query query, Collector collector) throws IOException {

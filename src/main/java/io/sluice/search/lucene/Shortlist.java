@@ -109,8 +109,8 @@ final class Shortlist {
     }
 
     private static Check keeping(Query filter, SegmentColumns columns) {
-        if (!(filter instanceof IndexOrDocValuesQuery either && either.getIndexQuery() instanceof PointRangeQuery range)
-                || range.getBytesPerDim() != Long.BYTES) return Candidates::keep;
+        NumberRange range = NumberRange.of(filter);
+        if (range == null) return Candidates::keep;
         return (candidates, weight) -> {
             if (!candidates.keptFromMemory(range, columns)) candidates.keep(weight);
         };

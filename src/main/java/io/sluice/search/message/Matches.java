@@ -10,11 +10,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The best hits of some shards.
  *
- * @param total exact, unless it is above the request's count limit
+ * @param total exact, unless {@code atLeast}
+ * @param atLeast whether counting stopped, which it does only above the limit that was asked for
  * @param maxScore NaN if it is not tracked or nothing matched
  */
-public record Matches(long total, float maxScore, List<Hit> hits) {
+public record Matches(long total, boolean atLeast, float maxScore, List<Hit> hits) {
     public static final Matches NONE = new Matches(0, Float.NaN, List.of());
+
+    public Matches(long total, float maxScore, List<Hit> hits) {
+        this(total, false, maxScore, hits);
+    }
 
     /** The matches of all those shards together. */
     public static Matches merge(List<Matches> parts, SearchRequest request) {
@@ -33,7 +38,7 @@ public record Matches(long total, float maxScore, List<Hit> hits) {
                 .filter(hit -> request.collapse() == null || groups.add(hit.group()))
                 .limit(request.window())
                 .toList();
-        return new Matches(total, maxScore, best);
+        return new Matches(total, parts.stream().anyMatch(Matches::atLeast), maxScore, best);
     }
 
     public long jsonBytes() {

@@ -10,9 +10,10 @@ import java.util.List;
  * Asks a node to search some of its copies.
  *
  * @param shards in the order of their ranks
+ * @param countLimit the request's, or this call's part of it
  * @param patient whether a copy that is behind a token may wait to catch up
  */
-public record NodeQuery(Task task, List<ShardRef> shards, Share share, boolean patient) {
+public record NodeQuery(Task task, List<ShardRef> shards, Share share, int countLimit, boolean patient) {
     public static final Transport.Action ACTION = new Transport.Action("search/query", Transport.Lane.SEARCH);
 
     /** How much of the search this call is, which decides what to fetch. */
@@ -28,14 +29,14 @@ public record NodeQuery(Task task, List<ShardRef> shards, Share share, boolean p
     public static NodeQuery decode(byte[] bytes, SearchBodies bodies) {
         Decoder in = new Decoder(bytes);
         return new NodeQuery(
-                Task.readFrom(in, bodies), in.list(ShardRef::readFrom), in.choice(Share.values()), in.flag());
+                Task.readFrom(in, bodies), in.list(ShardRef::readFrom), in.choice(Share.values()), Math.toIntExact(in.number()), in.flag());
     }
 
     public byte[] encode() {
         Encoder out = new Encoder();
         task.writeTo(out);
         return out.list(shards, ShardRef::writeTo)
-                .number(share.ordinal())
+                .number(share.ordinal()).number(countLimit)
                 .flag(patient)
                 .toBytes();
     }

@@ -137,7 +137,7 @@ public final class LocalSearcher implements ShardSearcher {
         Share share = query.share() == Share.WHOLE && !refusals.isEmpty() ? Share.FETCH_ALL : query.share();
         if (task.lease() != null || share == Share.FETCH_LATER)
             taken.forEach(shard -> held.hold(task.lease(), shard.ref().id(), shard.view()));
-        return Cancellable.map(find(task, taken, share), findings -> {
+        return Cancellable.map(find(task, taken, share, query.countLimit()), findings -> {
             // Read before the ages, so that a pause between the two can only make a proof look older.
             long spentMillis = (System.nanoTime() - arrivedNanos) / 1_000_000;
             return new NodeAnswer(
@@ -210,10 +210,10 @@ public final class LocalSearcher implements ShardSearcher {
         return index;
     }
 
-    private CompletableFuture<Findings> find(Task task, List<Taken> taken, Share share) {
+    private CompletableFuture<Findings> find(Task task, List<Taken> taken, Share share, int countLimit) {
         Lane lane = task.wide() || task.body().request().window() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
         Supplier<CompletableFuture<LuceneSearch.Result>> search =
-                () -> submit(lane, taken, pulse -> lucene.search(task, open(taken), share, pulse));
+                () -> submit(lane, taken, pulse -> lucene.search(task, open(taken), share, countLimit, pulse));
         if (task.after() != null || task.mixedSort() || !task.body().repeats())
             return Cancellable.map(search.get(), LuceneSearch.Result::findings);
         List<Results.Shard> shards = taken.stream()
@@ -221,7 +221,7 @@ public final class LocalSearcher implements ShardSearcher {
                         shard.open().index(), shard.ref().number(), shard.ref().rank()))
                 .toList();
         return results.get(
-                new Results.Question(task.body(), share, shards),
+                new Results.Question(task.body(), share, countLimit, shards),
                 taken.stream().map(shard -> shard.view().view().checkpoint()).toList(),
                 search);
     }

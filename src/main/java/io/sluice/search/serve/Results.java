@@ -26,7 +26,7 @@ final class Results {
     private static final int BYTES_PER_SHARD = 160;
 
     /** It leaves out the checkpoints, so that a popular search keeps its one place in the cache through refreshes. */
-    record Question(SearchBody body, Share share, List<Shard> shards) {}
+    record Question(SearchBody body, Share share, int countLimit, List<Shard> shards) {}
 
     record Shard(IndexRef index, int number, int rank) {}
 

@@ -19,7 +19,7 @@ class ResultsTest {
 
     private CompletableFuture<Findings> ask(long checkpoint) {
         return results.get(
-                new Results.Question(new SearchBody(new byte[0]), Share.WHOLE, List.of()),
+                new Results.Question(new SearchBody(new byte[0]), Share.WHOLE, 0, List.of()),
                 List.of(new CheckpointId(1, checkpoint)),
                 () -> {
                     searches.add(new CompletableFuture<>());

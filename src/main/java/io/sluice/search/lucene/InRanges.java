@@ -1,0 +1,68 @@
+package io.sluice.search.lucene;
+
+import io.sluice.search.aggregation.SegmentColumns;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The documents of a segment that are in a range and also among some others. Lucene takes the rest for deleted, and so scores the
+ * words in its quickest way, which it cannot use beside a filter. It also never opens the field's points.
+ */
+final class InRanges implements Bits {
+    /** Answering a range from the files costs about as much as reading one value in so many. */
+    private static final int DOCS_PER_VALUE_READ = 16;
+
+    /** And opening the points as much as reading this many. */
+    private static final int VALUES_PER_OPENING = 4_096;
+
+    private final NumberRange range;
+    private final long[] values;
+    private final Bits others;
+
+    private InRanges(NumberRange range, long[] values, Bits others) {
+        this.range = range;
+        this.values = values;
+        this.others = others;
+    }
+
+    /** The live documents that pass the filters, for each segment. Null unless all are ranges of values in memory. */
+    static @Nullable List<Bits> of(List<Query> filters, List<LeafReaderContext> segments, SegmentColumns columns)
+            throws IOException {
+        List<NumberRange> ranges = new ArrayList<>();
+        for (Query filter : filters) {
+            NumberRange range = NumberRange.of(filter);
+            if (range == null) return null;
+            ranges.add(range);
+        }
+        List<Bits> passed = new ArrayList<>();
+        boolean complete = true;
+        for (LeafReaderContext segment : segments) {
+            LeafReader reader = segment.reader();
+            Bits docs = reader.getLiveDocs() == null ? new MatchAllBits(reader.maxDoc()) : reader.getLiveDocs();
+            for (NumberRange range : ranges) {
+                int worth = VALUES_PER_OPENING + reader.maxDoc() / DOCS_PER_VALUE_READ;
+                long[] values = columns.numbers(reader, range.field(), worth);
+                if (values == null) complete = false;
+                else docs = new InRanges(range, values, docs);
+            }
+            passed.add(docs);
+        }
+        return complete ? passed : null;
+    }
+
+    @Override
+    public boolean get(int doc) {
+        return range.count(values[doc]) == 1 && others.get(doc);
+    }
+
+    @Override
+    public int length() {
+        return values.length;
+    }
+}

@@ -1,0 +1,28 @@
+package io.sluice.search.gather;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+    private static final long MILLI = 1_000_000;
+
+    private static Pace after(int answers, long tookMillis) {
+        Pace pace = new Pace(80);
+        for (int i = 0; i < answers; i++) pace.answered(tookMillis * MILLI);
+        return pace;
+    }
+
+    @Test
+    void aSearchThatIsSlowEverywhereHasNoLateCall() {
+        assertThat(after(39, 5).isLate(60_000 * MILLI)).isFalse();
+        assertThat(after(79, 400).isLate(700 * MILLI)).isFalse();
+    }
+
+    @Test
+    void aFewStragglersAreLateSoonerThanAThirdOfTheNodes() {
+        assertThat(after(77, 5).isLate(25 * MILLI)).isTrue();
+        assertThat(after(54, 5).isLate(25 * MILLI)).isFalse();
+        assertThat(after(54, 5).isLate(100 * MILLI)).isTrue();
+    }
+}
