@@ -88,6 +88,27 @@ class RandomSearchTest {
         }
     }
 
+    /** Such ranges are checked against values in memory, unless a document has several. */
+    @Test
+    void wordsWithinRangesEqualAPlainSearch() throws IOException {
+        random = new Random(5);
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int round = 0; round < 4; round++) {
+                for (int i = 0; i < ITEMS / 2; i++) {
+                    int id = random.nextInt(ITEMS);
+                    rig.shards.get(id % SHARDS).put("" + id, item());
+                }
+                rig.publish();
+                for (String range : List.of("'price':{'lte':30}", "'weight':{'gt':1}", "'sizes':{'gte':4}")) {
+                    check("{'bool':{'must':%s,'filter':{'range':{%s}}}}".formatted(query(1), range));
+                    check("{'bool':{'must':%s,'filter':[{'range':{%s}},{'range':{'price':{'gt':5}}}]}}"
+                            .formatted(query(0), range));
+                }
+            }
+        }
+    }
+
     /** Lucene counts a term from its statistics, which it finds by a segment's number in the shard. */
     @Test
     void aCommonTermIsCountedInEachShardOfANode() throws IOException {

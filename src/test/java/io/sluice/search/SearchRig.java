@@ -55,8 +55,7 @@ final class SearchRig implements Closeable {
             layout.shards()
                     .put(
                             catalog.index().shard(i),
-                            new Layout.Assignment(
-                                    "p", 0, false, replicas(i % groups), List.of()));
+                            new Layout.Assignment("p", 0, false, replicas(i % groups), List.of()));
         }
         List<String> names = new ArrayList<>(List.of("client", "p"));
         for (int group = 0; group < groups; group++) names.addAll(replicas(group));

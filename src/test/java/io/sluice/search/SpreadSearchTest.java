@@ -57,8 +57,9 @@ class SpreadSearchTest {
     @Test
     void aCallThatTheOthersLeaveBehindIsRepeatedElsewhere() {
         RigNode stuck = rig.node("c1");
-        stuck.gate = action ->
-                action.name().equals("search/query") ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
+        stuck.gate = action -> action.name().equals("search/query")
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(null);
         try {
             for (int i = 0; i < 12; i++) {
                 JsonNode answer = rig.node("p").search("checkpoints=true", "{'size':" + i + "}");

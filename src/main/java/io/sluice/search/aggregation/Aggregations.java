@@ -1,6 +1,5 @@
 package io.sluice.search.aggregation;
 
-import org.apache.lucene.search.DocIdStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
@@ -18,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.DocIdStream;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.SimpleCollector;
 import org.jspecify.annotations.Nullable;

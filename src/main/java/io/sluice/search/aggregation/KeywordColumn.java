@@ -1,12 +1,12 @@
 package io.sluice.search.aggregation;
 
-import java.util.function.ObjIntConsumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.field.MappedAddress;
 import io.sluice.mapping.field.MappedField;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SortedSetDocValues;
@@ -46,7 +46,11 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Segm
 
     /** Passes on each term of the batch with a count, perhaps in parts. It returns false if the terms are not in memory. */
     boolean countAll(
-            Batch batch, LeafReaderContext segment, Ordinals ordinals, SegmentColumns columns, ObjIntConsumer<String> counted)
+            Batch batch,
+            LeafReaderContext segment,
+            Ordinals ordinals,
+            SegmentColumns columns,
+            ObjIntConsumer<String> counted)
             throws IOException {
         char[] column = field == null ? null : columns.ordinals(segment.reader(), field.name(), batch.size);
         if (column == null) return false;

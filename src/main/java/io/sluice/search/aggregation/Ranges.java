@@ -94,15 +94,15 @@ final class Ranges implements Aggregation {
             return new Reader() {
                 @Override
                 public void collect(int doc, Tally tally) throws IOException {
-                // Values and spans both rise, so a span that one value has reached is settled for the later ones.
-                int next = 0;
-                for (int left = values.advance(doc); left > 0; left--) {
-                    double value = values.next();
-                    for (; next < spans.length && spans[next].from() <= value; next++) {
-                        if (value < spans[next].to())
-                            filler.collect(doc, ((FixedBuckets) tally).bucket(spans[next].position()));
+                    // Values and spans both rise, so a span that one value has reached is settled for the later ones.
+                    int next = 0;
+                    for (int left = values.advance(doc); left > 0; left--) {
+                        double value = values.next();
+                        for (; next < spans.length && spans[next].from() <= value; next++) {
+                            if (value < spans[next].to())
+                                filler.collect(doc, ((FixedBuckets) tally).bucket(spans[next].position()));
+                        }
                     }
-                }
                 }
 
                 @Override

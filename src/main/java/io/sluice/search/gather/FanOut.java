@@ -1,6 +1,5 @@
 package io.sluice.search.gather;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Failures;
 import io.sluice.common.SluiceException;
@@ -24,6 +23,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -126,7 +126,9 @@ public final class Gatherer {
                 total += matches.total();
                 stopped |= matches.atLeast();
             }
-            return search.spread() && stopped && total <= search.task().body().request().countLimit();
+            return search.spread()
+                    && stopped
+                    && total <= search.task().body().request().countLimit();
         }
 
         private boolean worthWaiting(List<Part> parts) {

@@ -1,8 +1,8 @@
 package io.sluice.search.gather;
 
-import io.sluice.search.request.SearchRequest;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
+import io.sluice.search.request.SearchRequest;
 import java.time.Duration;
 import java.util.List;
 
@@ -32,7 +32,8 @@ public record Search(Task task, List<ShardRef> shards, Preference preference, bo
     int countLimitFor(int shardCount) {
         int limit = task.body().request().countLimit();
         // A second round would have no time left after a first that timed out in part.
-        if (!spread() || allowPartial || task.lease() != null || limit <= 0 || limit == SearchRequest.COUNT_ALL) return limit;
+        if (!spread() || allowPartial || task.lease() != null || limit <= 0 || limit == SearchRequest.COUNT_ALL)
+            return limit;
         return (int) Math.min(limit, (long) UNEVENNESS * limit * shardCount / shards.size());
     }
 

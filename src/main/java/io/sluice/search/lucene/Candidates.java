@@ -1,7 +1,5 @@
 package io.sluice.search.lucene;
 
-import org.apache.lucene.document.LongPoint;
-import org.apache.lucene.search.PointRangeQuery;
 import io.sluice.search.aggregation.SegmentColumns;
 import java.io.IOException;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.common.Encoder;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.aggregation.Bucket;
 import io.sluice.search.aggregation.Scope;
+import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.search.aggregation.SegmentTerms;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.message.Findings;
@@ -69,7 +69,8 @@ public final class LuceneSearch {
     }
 
     /** The shards are in the order of their ranks. */
-    public Result search(Task task, List<OpenShard> shards, Share share, int countLimit, Pulse pulse) throws IOException {
+    public Result search(Task task, List<OpenShard> shards, Share share, int countLimit, Pulse pulse)
+            throws IOException {
         Run run = new Run(task, shards, pulse);
         SearchRequest request = task.body().request();
         // A scroll counts and aggregates on its first page only.
@@ -87,7 +88,11 @@ public final class LuceneSearch {
         if (task.after() == null) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
         return new Result(
                 new Findings(
-                        new Matches(counted ? run.aggregated : matches.total(), !counted && matches.atLeast(), matches.maxScore(), hits),
+                        new Matches(
+                                counted ? run.aggregated : matches.total(),
+                                !counted && matches.atLeast(),
+                                matches.maxScore(),
+                                hits),
                         aggregations.toBytes()),
                 run.compiled.values().stream().noneMatch(Plan::usesClock));
     }

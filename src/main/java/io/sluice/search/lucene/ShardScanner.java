@@ -1,19 +1,20 @@
 package io.sluice.search.lucene;
 
-import org.apache.lucene.search.CollectionTerminatedException;
-import org.apache.lucene.search.LeafCollector;
-import org.apache.lucene.search.BulkScorer;
-import org.apache.lucene.util.Bits;
-import java.util.List;
 import io.sluice.search.aggregation.SegmentColumns;
 import java.io.IOException;
+import java.util.List;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BulkScorer;
+import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** Searches one shard for one search, and can be stopped between and within segments. */
@@ -49,7 +50,8 @@ final class ShardScanner extends IndexSearcher {
             few.replay(collector, pulse);
             return;
         }
-        Query words = query.filters.isEmpty() || !query.exclusions.isEmpty() ? null : query.scored;
+        boolean onlyFiltered = !query.filters.isEmpty() && query.exclusions.isEmpty();
+        Query words = onlyFiltered && !(query.scored instanceof MatchAllDocsQuery) ? query.scored : null;
         List<Bits> passed = words == null ? null : InRanges.of(query.filters, leafContexts, columns);
         if (words == null || passed == null) scan(query.whole, collector);
         else scanAmong(passed, words, collector);

@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import org.apache.lucene.search.PointRangeQuery;
 import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.search.lucene.Conjunction.Lead;
 import java.io.IOException;
@@ -37,7 +36,8 @@ final class Shortlist {
     }
 
     /** Null if no term is rare enough. */
-    static @Nullable Shortlist of(Conjunction query, IndexSearcher searcher, SegmentColumns columns, Pulse pulse) throws IOException {
+    static @Nullable Shortlist of(Conjunction query, IndexSearcher searcher, SegmentColumns columns, Pulse pulse)
+            throws IOException {
         if (query.leads.isEmpty() || searcher.getLeafContexts().isEmpty()) return null;
         Lead lead = rarest(query.leads, searcher.getLeafContexts());
         List<Candidates> segments = list(lead, searcher.getLeafContexts());

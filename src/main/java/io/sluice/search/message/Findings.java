@@ -13,11 +13,13 @@ public record Findings(Matches matches, byte[] aggregations) {
 
     static Findings readFrom(Decoder in) {
         return new Findings(
-                new Matches(in.number(), in.flag(), Float.intBitsToFloat(in.fixedInt()), in.list(Hit::readFrom)), in.bytes());
+                new Matches(in.number(), in.flag(), Float.intBitsToFloat(in.fixedInt()), in.list(Hit::readFrom)),
+                in.bytes());
     }
 
     void writeTo(Encoder out) {
-        out.number(matches.total()).flag(matches.atLeast())
+        out.number(matches.total())
+                .flag(matches.atLeast())
                 .fixedInt(Float.floatToIntBits(matches.maxScore()))
                 .list(matches.hits(), Hit::writeTo)
                 .bytes(aggregations);

@@ -29,14 +29,19 @@ public record NodeQuery(Task task, List<ShardRef> shards, Share share, int count
     public static NodeQuery decode(byte[] bytes, SearchBodies bodies) {
         Decoder in = new Decoder(bytes);
         return new NodeQuery(
-                Task.readFrom(in, bodies), in.list(ShardRef::readFrom), in.choice(Share.values()), Math.toIntExact(in.number()), in.flag());
+                Task.readFrom(in, bodies),
+                in.list(ShardRef::readFrom),
+                in.choice(Share.values()),
+                Math.toIntExact(in.number()),
+                in.flag());
     }
 
     public byte[] encode() {
         Encoder out = new Encoder();
         task.writeTo(out);
         return out.list(shards, ShardRef::writeTo)
-                .number(share.ordinal()).number(countLimit)
+                .number(share.ordinal())
+                .number(countLimit)
                 .flag(patient)
                 .toBytes();
     }
