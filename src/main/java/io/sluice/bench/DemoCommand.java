@@ -124,7 +124,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     private static void cleanUp(LocalCluster cluster, Path directory, boolean keepLogs) {
         try {
-            if (Files.exists(directory.resolve("cluster.json"))) cluster.killAll();
+            cluster.killAll();
             IOUtils.rm(keepLogs ? directory.resolve("data") : directory);
             System.out.println(
                     keepLogs

@@ -23,17 +23,19 @@ record Loop(Context context, Client client) {
 
     /** Runs on the loop, and waits for the result. */
     <T> T ask(Supplier<T> question) {
-        return CompletableFuture.supplyAsync(question, task -> context.runOnContext(_ -> task.run()))
-                .join();
+        return CompletableFuture.supplyAsync(question, this::execute).join();
     }
 
     void run(Runnable task) {
-        CompletableFuture.runAsync(task, step -> context.runOnContext(_ -> step.run()))
-                .join();
+        CompletableFuture.runAsync(task, this::execute).join();
     }
 
     /** Returns the timer's id. */
     long every(Duration interval, Runnable task) {
         return ask(() -> context.owner().setPeriodic(interval.toMillis(), _ -> task.run()));
+    }
+
+    private void execute(Runnable task) {
+        context.runOnContext(_ -> task.run());
     }
 }

@@ -1,5 +1,7 @@
 package io.sluice.bench;
 
+import static io.sluice.common.Arguments.require;
+
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.Part;
 import io.sluice.bench.traffic.SearchStream;
@@ -183,9 +185,5 @@ final class TrafficOptions {
         return slash < 0
                 ? Double.parseDouble(scale)
                 : Double.parseDouble(scale.substring(0, slash)) / Integer.parseInt(scale.substring(slash + 1));
-    }
-
-    private static void require(boolean condition, String message) {
-        if (!condition) throw new IllegalArgumentException(message);
     }
 }

@@ -43,7 +43,7 @@ public record CatalogObject(Catalog catalog, List<Long> recentChanges) {
                                 && index.replicas() >= 0);
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         return Envelope.CATALOG.wrap(out -> out.bytes(Json.toBytes(this)));
     }
 

@@ -41,6 +41,17 @@ public final class Decoder {
         return (int) value;
     }
 
+    /** Reads the number with which a format starts, and refuses any but the one that this release knows. */
+    public void requireFormat(int known, String what) {
+        requireFormat(number(), known, what);
+    }
+
+    public static void requireFormat(long found, int known, String what) {
+        if (found == known) return;
+        throw new CorruptDataException("the " + what + " has format version " + found
+                + ", and this release reads version " + known + ". If a newer release wrote it, upgrade this node.");
+    }
+
     public int fixedInt() {
         return ByteBuffer.wrap(buffer).getInt(advance(Integer.BYTES));
     }

@@ -39,8 +39,7 @@ public record Token(SortedMap<ShardId, Long> seqNos) {
     }
 
     private static void read(Decoder in, Map<ShardId, Long> seqNos) {
-        int format = in.count();
-        if (format != FORMAT) throw new CorruptDataException("unknown format " + format);
+        in.requireFormat(FORMAT, "token");
         for (int indices = in.count(); indices > 0; indices--) {
             String uuid = in.string();
             for (int shards = in.count(); shards > 0; shards--) {

@@ -1,7 +1,5 @@
 package io.sluice.coordinator;
 
-import io.sluice.common.Decoder;
-import io.sluice.common.Encoder;
 import io.sluice.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,13 +91,11 @@ final class Session implements AutoCloseable {
         Stat stat = new Stat();
         byte[] entry = read(ownPath(), stat);
         if (entry != null) {
-            Registration holder = Registration.readFrom(new Decoder(entry));
+            Registration holder = Registration.fromEntry(entry);
             if (!mayDisplace.test(holder)) return holder;
             removeEntriesOf(self.name(), stat.getEphemeralOwner());
         }
-        Encoder out = new Encoder();
-        self.writeTo(out);
-        client.create().creatingParentsIfNeeded().withMode(CreateMode.EPHEMERAL).forPath(ownPath(), out.toBytes());
+        client.create().creatingParentsIfNeeded().withMode(CreateMode.EPHEMERAL).forPath(ownPath(), self.toEntry());
         requeue();
         return null;
     }
@@ -137,7 +133,7 @@ final class Session implements AutoCloseable {
             if (leader.isEmpty() || leader.equals(self.name())) return;
             Stat stat = new Stat();
             byte[] entry = read(NODES + "/" + leader, stat);
-            if (entry == null || !isDead.test(Registration.readFrom(new Decoder(entry)))) return;
+            if (entry == null || !isDead.test(Registration.fromEntry(entry))) return;
             removeEntriesOf(leader, stat.getEphemeralOwner());
         }
     }
@@ -156,7 +152,7 @@ final class Session implements AutoCloseable {
             registered = cache.stream()
                     .filter(entry -> !entry.getPath().equals(NODES))
                     .map(ChildData::getData)
-                    .map(bytes -> Registration.readFrom(new Decoder(bytes)))
+                    .map(Registration::fromEntry)
                     .collect(Collectors.toUnmodifiableMap(Registration::name, node -> node));
             onChange.run();
         };

@@ -42,12 +42,7 @@ public enum Envelope {
         if (end < HEADER_BYTES || buffer.getInt(0) >>> 8 != header() >>> 8) {
             throw new CorruptDataException("the object is not a Sluice " + kind);
         }
-        int version = Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]);
-        if (version != VERSION) {
-            throw new CorruptDataException(
-                    "the " + kind + " has format version " + version + ", and this release reads version " + VERSION
-                            + ". If a newer release wrote it, upgrade this node.");
-        }
+        Decoder.requireFormat(Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]), VERSION, kind);
         if (buffer.getInt(end) != checksum(bytes, end))
             throw new CorruptDataException("the " + kind + " fails its checksum");
         return new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES);

@@ -1,5 +1,7 @@
 package io.sluice.launch;
 
+import static io.sluice.common.Arguments.require;
+
 import io.sluice.security.SecurityOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -86,15 +88,11 @@ public final class ClusterOptions {
         require(
                 storeRps >= 0 && zones >= 0 && processors >= 0,
                 "--store-rps, --zones and --processors cannot be negative");
-        require(heap.matches("[0-9]+[mMgG]"), "--heap must be a size such as 512m or 2g");
+        require(heap.matches("[1-9][0-9]*[mMgG]"), "--heap must be a size such as 512m or 2g");
     }
 
     /** Load is uneven, so a node may use more than an equal share. Sizing every pool for the whole machine thrashes. */
     int processorsPerNode(int cores) {
         return processors > 0 ? processors : Math.max(2, Math.min(cores, Math.ceilDiv(2 * cores, nodes)));
-    }
-
-    private static void require(boolean condition, String message) {
-        if (!condition) throw new IllegalArgumentException(message);
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.launch;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.sluice.common.Json;
 import io.sluice.launch.Member.Role;
 import java.io.IOException;
@@ -23,6 +24,7 @@ public final class LocalCluster {
     /** When all nodes leave together there is nobody to hand over to, and acknowledged writes are already safe. */
     private static final Duration DOWN_LIMIT = Duration.ofSeconds(5);
 
+    @JsonIgnoreProperties(ignoreUnknown = true)
     private record Contents(List<Member> processes) {}
 
     private interface Change {
@@ -47,7 +49,7 @@ public final class LocalCluster {
         options.validate();
         Files.createDirectories(directory);
         exclusively(() -> {
-            if (Files.exists(file)
+            if (exists()
                     && members().stream().anyMatch(member -> member.process().isPresent())) {
                 throw new IllegalStateException(
                         "a cluster is running in " + directory + "; stop it with 'sluice down'");
@@ -73,8 +75,9 @@ public final class LocalCluster {
         stop(members(), "TERM", DOWN_LIMIT);
     }
 
+    /** Leaves nothing running, even if the cluster never started. */
     public void killAll() throws IOException, InterruptedException {
-        stop(members(), "KILL", STOP_LIMIT);
+        if (exists()) stop(members(), "KILL", STOP_LIMIT);
     }
 
     /** Starts a stopped member again, and returns once it listens. */
@@ -129,9 +132,13 @@ public final class LocalCluster {
         Processes.signal(member(name), "CONT");
     }
 
+    /** Whether a cluster was ever started in the directory. */
+    public boolean exists() {
+        return Files.exists(file);
+    }
+
     public List<Member> members() {
-        if (!Files.exists(file))
-            throw new IllegalStateException("no cluster in " + directory + ": it has no cluster.json");
+        if (!exists()) throw new IllegalStateException("no cluster in " + directory + ": it has no cluster.json");
         try {
             return Json.MAPPER.readValue(file.toFile(), Contents.class).processes();
         } catch (IOException e) {

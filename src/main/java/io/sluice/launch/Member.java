@@ -59,11 +59,12 @@ public record Member(
 
     /**
      * The running process. A pid outlives its process in the file and may be reused, so it counts only while its
-     * command line names this member's directory. That also leaves out a zombie.
+     * command line names this member's directory. That also leaves out a zombie. The space keeps node-1 apart from
+     * node-10.
      */
     public Optional<ProcessHandle> process() {
         return ProcessHandle.of(pid)
-                .filter(process -> process.info().commandLine().orElse("").contains(dataDir));
+                .filter(process -> process.info().commandLine().orElse("").contains(dataDir + " "));
     }
 
     /** The last lines of the log, which is where a process says why it ended. */

@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.PrimitiveIterator;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
@@ -17,7 +18,12 @@ final class Ports {
     /** Gives exactly {@code first}, then the free ports after it. */
     static IntSupplier startingAt(int first) {
         if (!isFree(first)) throw new IllegalStateException("port " + first + " is in use; choose another with --port");
-        return IntStream.rangeClosed(first, 65_535).filter(Ports::isFree).iterator()::nextInt;
+        PrimitiveIterator.OfInt free =
+                IntStream.rangeClosed(first, 65_535).filter(Ports::isFree).iterator();
+        return () -> {
+            if (free.hasNext()) return free.nextInt();
+            throw new IllegalStateException("too few ports are free after " + first + "; choose a lower --port");
+        };
     }
 
     static boolean isFree(int port) {

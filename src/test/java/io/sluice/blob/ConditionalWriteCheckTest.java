@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import java.io.IOException;
@@ -28,7 +28,7 @@ final class ConditionalWriteCheckTest {
         });
         server.start();
         Fibers fibers = new ThreadFibers();
-        try (S3BlobStore store = new S3BlobStore(S3Settings.unsecured(
+        try (S3BlobStore store = new S3BlobStore(TestSettings.unsecured(
                 List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "test"))) {
             Requests requests =
                     new Bucket(fibers, store, store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);

@@ -57,7 +57,7 @@ class FormatFuzzTest {
     @Test
     void manifests() {
         fuzz(
-                bucket.manifests().stream().map(Manifest::encode),
+                bucket.manifestBytes(),
                 Manifest::decode,
                 manifest -> manifest.files().forEach(StoredFile::extent));
     }

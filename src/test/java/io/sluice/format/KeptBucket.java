@@ -63,9 +63,12 @@ public record KeptBucket(NavigableMap<String, byte[]> objects) {
     }
 
     public List<Manifest> manifests() {
+        return manifestBytes().map(Manifest::decode).toList();
+    }
+
+    Stream<byte[]> manifestBytes() {
         return liveHead().entries().stream()
-                .map(entry -> Manifest.decode(bytes(entry.checkpoint().manifest())))
-                .toList();
+                .map(entry -> bytes(entry.checkpoint().manifest()));
     }
 
     private byte[] bytes(Extent extent) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import io.sluice.launch.Script;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
@@ -34,13 +34,13 @@ class KeptBucketIT {
         cluster.createIndex("items-1", """
             {"settings": {"number_of_shards": 2, "number_of_replicas": 0, "refresh_interval": "-1"}, "aliases": {"items": {}},
              "mappings": {"dynamic": "strict", "properties": {"title": {"type": "text", "analyzer": "english"},
-               "seller": {"type": "keyword"}, "price": {"type": "long"}}}}""");
+               "seller": {"type": "keyword"}, "price": {"type": "long"}, %s}}}""".formatted(KeptTypes.mappings()));
         bulk(true, IntStream.range(0, 100).mapToObj(id -> index(id, id)));
         cluster.kill("node-1");
         cluster.start("node-1");
         bulk(true, IntStream.range(0, 10).mapToObj(KeptBucketIT::delete));
-        bulk(true, Stream.of(index(10, 1_000)));
-        bulk(false, Stream.of(index(11, 2_000), delete(12)));
+        bulk(true, Stream.of(index(10, 1_000, KeptTypes.values())));
+        bulk(false, Stream.of(index(11, 2_000, KeptTypes.values()), delete(12)));
         for (int id = 100; id < 110; id++) bulk(false, Stream.of(index(id, id)));
         assertThat(cluster.get("/items/_count").ok().path("count").asInt())
                 .as("the last writes are not published")
@@ -64,6 +64,13 @@ class KeptBucketIT {
         assertThat(found.at("/hits/hits").findValuesAsText("_id")).containsExactly("11", "10", "109");
         assertThat(found.at("/aggregations/sellers/buckets").findValuesAsText("doc_count"))
                 .containsExactly("34", "33", "32");
+        for (String query : KeptTypes.queries()) {
+            JsonNode hits = cluster.call("POST", "/items/_search", "{\"query\": " + query + "}")
+                    .ok()
+                    .at("/hits/hits");
+            assertThat(hits.findValuesAsText("_id")).as(query).containsExactlyInAnyOrder("10", "11");
+            assertThat(hits.findValuesAsText("story")).containsOnly(KeptTypes.STORY);
+        }
         assertThat(cluster.get("/items/_doc/12?routing=s0").status()).isEqualTo(404);
         assertThat(cluster.get("/items/_doc/11?routing=s2")
                         .ok()
@@ -105,7 +112,7 @@ class KeptBucketIT {
     }
 
     private S3BlobStore store() {
-        return new S3BlobStore(S3Settings.unsecured(List.of(URI.create(cluster.url("store"))), "test"));
+        return new S3BlobStore(TestSettings.unsecured(List.of(URI.create(cluster.url("store"))), "test"));
     }
 
     private void bulk(boolean refresh, Stream<String> actions) {
@@ -117,10 +124,14 @@ class KeptBucketIT {
     }
 
     private static String index(int id, int price) {
+        return index(id, price, "");
+    }
+
+    private static String index(int id, int price, String moreFields) {
         return """
             {"index": {"_id": "%d", "routing": "s%d"}}
-            {"title": "Running shoes, größe %d", "seller": "s%d", "price": %d}
-            """.formatted(id, id % 3, id, id % 3, price);
+            {"title": "Running shoes, größe %d", "seller": "s%d", "price": %d%s}
+            """.formatted(id, id % 3, id, id % 3, price, moreFields);
     }
 
     private static String delete(int id) {

@@ -4,6 +4,7 @@ import io.sluice.common.CheckpointId;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.FakeLink;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
@@ -50,7 +51,7 @@ final class MeasuredShard implements Closeable {
         this.resources = new IndexResources(limits);
         this.primary = LuceneStorage.open(root.resolve("primary"), resources, _ -> {});
         this.replica = LuceneStorage.open(root.resolve("replica"), resources, _ -> {});
-        this.writer = primary.openWriter(1, null, analyzer, new Shards.Link());
+        this.writer = primary.openWriter(1, null, analyzer, new FakeLink());
     }
 
     void add(String what, double amount) {
@@ -119,7 +120,7 @@ final class MeasuredShard implements Closeable {
         totals.forEach((what, total) -> System.out.printf("%s %.2f, ", what, total / refreshes));
         Snapshot base = Objects.requireNonNull(snapshot);
         long start = System.nanoTime();
-        replica.openWriter(2, base, analyzer, new Shards.Link())
+        replica.openWriter(2, base, analyzer, new FakeLink())
                 .capture()
                 .release()
                 .run();

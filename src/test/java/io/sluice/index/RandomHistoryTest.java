@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.common.CheckpointId;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.FakeLink;
 import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -39,7 +40,7 @@ class RandomHistoryTest {
     Path root;
 
     private final Bucket bucket = new Bucket();
-    private final Shards.Link link = new Shards.Link();
+    private final FakeLink link = new FakeLink();
     private final List<Node> nodes = new ArrayList<>();
     private Map<String, String> written = new HashMap<>();
     private Map<String, String> published = Map.of();

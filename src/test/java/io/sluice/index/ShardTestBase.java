@@ -2,6 +2,7 @@ package io.sluice.index;
 
 import io.sluice.common.CheckpointId;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.FakeLink;
 import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ abstract class ShardTestBase {
     final IndexResources resources =
             new IndexResources(new IndexResources.Limits(1 << 20, 1 << 30, Duration.ofMillis(10)));
     final Bucket bucket = new Bucket();
-    final Shards.Link link = new Shards.Link();
+    final FakeLink link = new FakeLink();
     final List<IOException> damage = new CopyOnWriteArrayList<>();
     LuceneStorage primary;
     LuceneStorage replica;

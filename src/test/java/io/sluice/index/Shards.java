@@ -7,7 +7,6 @@ import io.sluice.index.document.StoredDocuments;
 import io.sluice.index.folder.FileRecords;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.PrimaryLink;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -22,11 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -121,40 +117,6 @@ final class Shards {
                 if (System.nanoTime() - deadline > 0) throw e;
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
             }
-        }
-    }
-
-    /** A link that records failures, and admits merges as a test says. */
-    static final class Link implements PrimaryLink {
-        final List<Throwable> failures = new CopyOnWriteArrayList<>();
-        volatile Function<List<IndexFile>, CompletableFuture<Void>> onMerge = _ -> CompletableFuture.allOf();
-
-        @Override
-        public void admit() {}
-
-        @Override
-        public CompletableFuture<Void> append(byte[] record) {
-            return confirm();
-        }
-
-        @Override
-        public CompletableFuture<Void> confirm() {
-            return CompletableFuture.allOf();
-        }
-
-        @Override
-        public CompletableFuture<Void> awaitVisible(long seqNo, boolean publishNow) {
-            return confirm();
-        }
-
-        @Override
-        public CompletableFuture<Void> admitMerge(List<IndexFile> segment) {
-            return onMerge.apply(segment);
-        }
-
-        @Override
-        public void fail(Throwable cause) {
-            failures.add(cause);
         }
     }
 }

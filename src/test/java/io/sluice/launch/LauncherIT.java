@@ -32,7 +32,7 @@ class LauncherIT {
 
     @AfterEach
     void release() throws Exception {
-        if (Files.exists(Path.of(directory, "cluster.json"))) cluster.killAll();
+        cluster.killAll();
         ports.close();
     }
 
@@ -85,10 +85,25 @@ class LauncherIT {
 
     @Test
     void aPidThatAnotherProgramNowHasIsLeftAlone() {
-        Member stale = new Member(
-                "node-1", Member.Role.NODE, ProcessHandle.current().pid(), "", directory, "", List.of(), Map.of());
+        Member stale = memberAt(ProcessHandle.current().pid(), directory);
 
         assertThat(stale.process()).isEmpty();
+    }
+
+    @Test
+    void aPidThatAMemberWithALongerNameNowHasIsLeftAlone() throws IOException {
+        Process tenth =
+                new ProcessBuilder("bash", "-c", "read -r", "--dir", directory + "/node-10", "--port=1").start();
+        try {
+            assertThat(memberAt(tenth.pid(), directory + "/node-10").process()).isPresent();
+            assertThat(memberAt(tenth.pid(), directory + "/node-1").process()).isEmpty();
+        } finally {
+            tenth.destroy();
+        }
+    }
+
+    private static Member memberAt(long pid, String dataDir) {
+        return new Member("node", Member.Role.NODE, pid, "", dataDir, "", List.of(), Map.of());
     }
 
     private Script up(String... more) {

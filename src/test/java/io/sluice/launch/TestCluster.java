@@ -122,14 +122,14 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     }
 
     private void destroy() throws Exception {
-        if (Files.exists(directory.resolve("cluster.json"))) launcher().killAll();
+        launcher().killAll();
         Runtime.getRuntime().removeShutdownHook(killOnExit);
         ports.close();
         IOUtils.rm(directory);
     }
 
     private void printLogsIfFailed(ExtensionContext context) {
-        if (context.getExecutionException().isEmpty() || !Files.exists(directory.resolve("cluster.json"))) return;
+        if (context.getExecutionException().isEmpty() || !launcher().exists()) return;
         for (Member member : launcher().members())
             System.err.printf("---- %s ----%n%s%n", member.name(), member.logTail(60));
     }

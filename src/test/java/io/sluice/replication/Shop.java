@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import io.sluice.format.Extent;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
@@ -129,7 +129,7 @@ final class Shop {
     /** Reads the bucket as a client of its own. */
     <T> T bucket(Function<BlobStore, CompletableFuture<T>> request) {
         try (S3BlobStore store =
-                new S3BlobStore(S3Settings.unsecured(List.of(URI.create(cluster.url("store"))), "test"))) {
+                new S3BlobStore(TestSettings.unsecured(List.of(URI.create(cluster.url("store"))), "test"))) {
             return request.apply(store).join();
         }
     }

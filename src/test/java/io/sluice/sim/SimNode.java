@@ -1,6 +1,7 @@
 package io.sluice.sim;
 
 import io.sluice.blob.Bucket;
+import io.sluice.cluster.FakeView;
 import io.sluice.common.ShardId;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
@@ -104,7 +105,7 @@ final class SimNode {
     /** One process. */
     final class Run implements ShardHost {
         final SimFibers fibers = new SimFibers(world);
-        final SimView view = new SimView(name);
+        final FakeView view = new FakeView(name);
         final SimStore store = new SimStore(world, bucket, fibers, storeFaults);
         final SortedMap<ShardId, ModelPrimary> primaries = new TreeMap<>();
         final NodeContext context = new NodeContext(

@@ -6,6 +6,7 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.BlobStoreContract;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import io.sluice.launch.PortBlock;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -37,7 +38,7 @@ class MinioContractIT extends BlobStoreContract {
                 "MinIO is not installed; .ci/run installs it");
         ports = PortBlock.reserve();
         URI url = URI.create("http://127.0.0.1:" + ports.first());
-        S3Settings settings = S3Settings.unsecured(List.of(url), "test");
+        S3Settings settings = TestSettings.unsecured(List.of(url), "test");
         // MinIO takes each directory for a bucket.
         Files.createDirectories(directory.resolve("data").resolve(settings.bucket()));
         ProcessBuilder command = new ProcessBuilder(

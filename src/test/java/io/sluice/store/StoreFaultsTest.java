@@ -14,7 +14,7 @@ import io.sluice.blob.BlobStore.Body;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStore.Entry;
 import io.sluice.blob.BlobStore.Upload;
-import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -199,8 +199,7 @@ class StoreFaultsTest {
 
     @Test
     void cancellingFreesTheConnection() {
-        BlobStore narrow =
-                store.client(S3Settings.unsecured(store.urls(), "narrow").withMaxConnections(1));
+        BlobStore narrow = store.client(TestSettings.unsecured(store.urls(), "narrow", 1));
         store.inject("{'hold':true,'keyPattern':'stuck'}");
         var stuck = narrow.put("stuck", Body.of(new byte[40_000_000]), Condition.NONE);
         eventually(() -> store.stats().get("held").size() == 1);
@@ -249,15 +248,6 @@ class StoreFaultsTest {
     }
 
     private BlobStore impatientClient() {
-        S3Settings usual = S3Settings.unsecured(store.urls(), "impatient");
-        return store.client(new S3Settings(
-                usual.endpoints(),
-                usual.region(),
-                usual.bucket(),
-                usual.credentials(),
-                usual.clientName(),
-                null,
-                8,
-                Duration.ofSeconds(1)));
+        return store.client(TestSettings.unsecured(store.urls(), "impatient", 8, Duration.ofSeconds(1)));
     }
 }

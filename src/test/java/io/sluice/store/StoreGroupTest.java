@@ -7,7 +7,7 @@ import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStoreContract;
-import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import io.sluice.common.Json;
 import java.io.IOException;
 import java.net.URI;
@@ -57,7 +57,7 @@ class StoreGroupTest extends BlobStoreContract {
         List<URI> urls = group.urls();
         for (List<URI> wrong :
                 List.of(urls.subList(0, 1), urls.subList(0, 2), List.of(urls.get(1), urls.get(2), urls.get(0)))) {
-            BlobStore confused = group.client(S3Settings.unsecured(wrong, "confused"));
+            BlobStore confused = group.client(TestSettings.unsecured(wrong, "confused"));
             assertThat(failureOf(confused.put("catalog", body("x"), Condition.ABSENT)))
                     .isEqualTo(Kind.REFUSED);
         }

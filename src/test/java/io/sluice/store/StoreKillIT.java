@@ -11,7 +11,7 @@ import io.sluice.blob.BlobStore.Body;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStoreContract;
 import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import io.sluice.launch.PortBlock;
 import java.io.IOException;
 import java.net.URI;
@@ -55,8 +55,8 @@ class StoreKillIT {
         ports = PortBlock.reserve();
         int port = ports.first();
         Process process = start(port);
-        try (S3BlobStore client =
-                        new S3BlobStore(S3Settings.unsecured(List.of(URI.create("http://127.0.0.1:" + port)), "test"));
+        try (S3BlobStore client = new S3BlobStore(
+                        TestSettings.unsecured(List.of(URI.create("http://127.0.0.1:" + port)), "test"));
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<?>> racers = new ArrayList<>();
             try {

@@ -7,7 +7,7 @@ import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStore.Upload;
 import io.sluice.blob.BlobStoreContract;
 import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -48,8 +48,7 @@ public final class StoreLoad {
         List<ProcessHandle> processes = Stream.of(arguments[1].split(","))
                 .map(pid -> ProcessHandle.of(Long.parseLong(pid)).orElseThrow())
                 .toList();
-        try (S3BlobStore store =
-                new S3BlobStore(S3Settings.unsecured(urls, "load").withMaxConnections(1024))) {
+        try (S3BlobStore store = new S3BlobStore(TestSettings.unsecured(urls, "load", 1024))) {
             StoreLoad load = new StoreLoad(store, processes);
             int rate = Integer.parseInt(arguments[2]);
             for (int each : new int[] {rate / 5, rate, rate})

@@ -4,7 +4,7 @@ import static io.sluice.blob.BlobStoreContract.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -40,7 +40,7 @@ class StoreProtocolTest {
                 .endpointOverride(store.urls().getFirst())
                 .forcePathStyle(true)
                 .region(Region.US_EAST_1)
-                .credentialsProvider(S3Settings.unsecured(store.urls(), "").credentials())
+                .credentialsProvider(TestSettings.unsecured(store.urls(), "").credentials())
                 .build();
     }
 

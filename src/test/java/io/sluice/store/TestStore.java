@@ -8,6 +8,7 @@ import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import io.sluice.common.Json;
 import io.sluice.launch.PortBlock;
 import io.sluice.store.fault.Latency;
@@ -112,7 +113,7 @@ final class TestStore implements Closeable {
     }
 
     S3BlobStore client(String name) {
-        return client(S3Settings.unsecured(urls(), name));
+        return client(TestSettings.unsecured(urls(), name));
     }
 
     S3BlobStore client(S3Settings settings) {

@@ -52,23 +52,6 @@ public record S3Settings(
         if (maxConnections < 1) throw new IllegalArgumentException("maxConnections must be at least 1");
     }
 
-    /** The defaults, for a store that checks no credentials. */
-    public static S3Settings unsecured(List<URI> endpoints, String clientName) {
-        return new S3Settings(
-                endpoints,
-                DEFAULT_REGION,
-                DEFAULT_BUCKET,
-                StoreCredentials.PLACEHOLDER.provider(),
-                clientName,
-                null,
-                DEFAULT_MAX_CONNECTIONS,
-                DEFAULT_STALL_TIMEOUT);
-    }
-
-    public S3Settings withMaxConnections(int connections) {
-        return new S3Settings(endpoints, region, bucket, credentials, clientName, trustedCa, connections, stallTimeout);
-    }
-
     /** With no endpoint it is AWS, which is always reached by TLS. */
     public boolean usesTls() {
         return endpoints.isEmpty() || endpoints.stream().anyMatch(url -> "https".equals(url.getScheme()));

@@ -1,7 +1,7 @@
 package io.sluice.index.folder;
 
+import io.sluice.common.BulkInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Part of a file on disk, on its way to the bucket. A published file that is corrupt could never be fetched, so the
  * last read fails if the file changed, or if the range is the whole file and its checksum is wrong.
  */
-public final class FileRangeStream extends InputStream {
+public final class FileRangeStream extends BulkInputStream {
     private final WholeFile file;
     private final FileAudit audit;
     private final FileChannel channel;
@@ -35,14 +35,7 @@ public final class FileRangeStream extends InputStream {
     }
 
     @Override
-    public int read() throws IOException {
-        byte[] one = new byte[1];
-        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-    }
-
-    @Override
-    public int read(byte[] into, int offset, int length) throws IOException {
-        if (length == 0) return 0;
+    protected int readSome(byte[] into, int offset, int length) throws IOException {
         if (position == end) return -1;
         int count = channel.read(ByteBuffer.wrap(into, offset, (int) Math.min(length, end - position)), position);
         if (count < 0) throw damaged("it ends at byte " + position);

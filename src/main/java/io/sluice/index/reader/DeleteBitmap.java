@@ -38,8 +38,7 @@ public final class DeleteBitmap {
     /** The live docs. */
     static FixedBitSet decode(byte[] file, int maxDoc) {
         Decoder in = new Decoder(file);
-        long version = in.number();
-        if (version != VERSION) throw new CorruptDataException("unknown bitmap version " + version);
+        in.requireFormat(VERSION, "bitmap of deletes");
         int covered = in.count();
         if (covered != maxDoc) throw new CorruptDataException("a bitmap of " + covered + " docs is for " + maxDoc);
         FixedBitSet live = allLive(maxDoc);

@@ -1,6 +1,5 @@
 package io.sluice.index.reader;
 
-import io.sluice.common.CorruptDataException;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import java.util.Arrays;
@@ -17,8 +16,7 @@ public record ReaderState(List<Segment> segments) {
 
     public static ReaderState decode(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        long version = in.number();
-        if (version != VERSION) throw new CorruptDataException("unknown reader state version " + version);
+        in.requireFormat(VERSION, "reader state");
         return new ReaderState(in.list(Segment::readFrom));
     }
 

@@ -1,12 +1,13 @@
 package io.sluice.store.protocol;
 
+import io.sluice.common.BulkInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HexFormat;
 import java.util.function.BiConsumer;
 
 /** Removes {@code aws-chunked} framing: "SIZE[;signature]" lines before each chunk, and trailers after the last. */
-final class AwsChunkedStream extends InputStream {
+final class AwsChunkedStream extends BulkInputStream {
     private static final int MAX_LINE_BYTES = 1024;
     private static final int MAX_TRAILERS = 16;
 
@@ -21,14 +22,7 @@ final class AwsChunkedStream extends InputStream {
     }
 
     @Override
-    public int read() throws IOException {
-        byte[] one = new byte[1];
-        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-    }
-
-    @Override
-    public int read(byte[] into, int offset, int length) throws IOException {
-        if (length == 0) return 0;
+    protected int readSome(byte[] into, int offset, int length) throws IOException {
         if (leftInChunk == 0 && !ended) startChunk();
         if (ended) return -1;
         int count = framed.read(into, offset, (int) Math.min(length, leftInChunk));

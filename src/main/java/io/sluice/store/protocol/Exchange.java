@@ -2,6 +2,7 @@ package io.sluice.store.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.sluice.common.BulkInputStream;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
@@ -141,20 +142,13 @@ public final class Exchange {
     /** The connection closed in the middle of a request or reply. */
     public static final class ClientGoneException extends IOException {}
 
-    private final class BodyStream extends InputStream {
+    private final class BodyStream extends BulkInputStream {
         private Event current = new Chunk(Buffer.buffer());
         private int position;
         private int taken;
 
         @Override
-        public int read() throws IOException {
-            byte[] one = new byte[1];
-            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-        }
-
-        @Override
-        public int read(byte[] into, int offset, int length) throws IOException {
-            if (length == 0) return 0;
+        protected int readSome(byte[] into, int offset, int length) throws IOException {
             while (current instanceof Chunk(Buffer bytes)) {
                 int count = Math.min(length, bytes.length() - position);
                 if (count > 0) {

@@ -25,18 +25,10 @@ final class Ledger {
         maxSeqNo = base.maxSeqNo();
         mappingVersion = base.mappingVersion();
         Decoder in = new Decoder(base.writerState());
-        requireFormat(in, FORMAT, "writer state");
+        in.requireFormat(FORMAT, "writer state");
         lastRecord = in.number();
         markers.readFrom(in, nowMillis);
         receipts.readFrom(in, nowMillis);
-    }
-
-    static void requireFormat(Decoder in, int known, String what) {
-        int format = in.count();
-        if (format != known) {
-            throw new CorruptDataException(
-                    "the " + what + " has format " + format + ", and this version of Sluice reads only " + known);
-        }
     }
 
     byte[] writerState(long nowMillis) {

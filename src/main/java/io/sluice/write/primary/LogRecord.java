@@ -17,7 +17,7 @@ record LogRecord(long number, long mappingVersion, Stamp stamp, byte[] receipt, 
 
     static LogRecord parse(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        Ledger.requireFormat(in, FORMAT, "log record");
+        in.requireFormat(FORMAT, "log record");
         return new LogRecord(in.number(), in.number(), Stamp.readFrom(in), in.bytes(), in.list(Document::readFrom));
     }
 

@@ -6,10 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sluice.common.CorruptDataException;
 import java.util.Random;
 import org.apache.lucene.util.FixedBitSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeleteBitmapTest {
+    /** The kept bucket is too small to have a bitmap. */
+    @Test
+    void bothFormsHaveTheBytesThatTheDocsGive() {
+        FixedBitSet live = DeleteBitmap.allLive(64);
+        live.clear(3);
+        live.clear(10);
+        assertThat(DeleteBitmap.encode(live, 2)).asHexString().isEqualTo("014001" + "020306");
+        live.clear(56, 64);
+        assertThat(DeleteBitmap.encode(live, 10)).asHexString().isEqualTo("014000" + "00FFFFFFFFFFFBF7");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 63, 64, 65_536, 65_537, 200_001})
     void bitmapsRoundTripAtEveryDensity(int maxDoc) {

@@ -5,6 +5,7 @@ import io.sluice.blob.Bucket;
 import io.sluice.blob.ConditionalWriteCheck;
 import io.sluice.blob.Priority;
 import io.sluice.catalog.BucketCatalog;
+import io.sluice.cluster.FakeView;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.common.ShardId;
 import io.sluice.replication.Replication;
@@ -16,7 +17,6 @@ import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
 import io.sluice.sim.SimFibers;
-import io.sluice.sim.SimView;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +32,7 @@ final class SizedNode implements ShardHost {
 
     final String name;
     final SimFibers fibers;
-    final SimView view;
+    final FakeView view;
     final Map<ShardId, SizedStorage> storages = new HashMap<>();
     final Map<ShardId, SizedPrimary> primaries = new HashMap<>();
 
@@ -52,7 +52,7 @@ final class SizedNode implements ShardHost {
         this.disk = disk;
         this.onServe = onServe;
         fibers = new SimFibers(site.world());
-        view = new SimView(name);
+        view = new FakeView(name);
         BlobStore store = new StandardStore(site, fibers, hollow);
         context = new NodeContext(
                 fibers,

@@ -3,7 +3,7 @@ package io.sluice.tool.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Settings;
+import io.sluice.blob.s3.TestSettings;
 import io.sluice.format.Head;
 import io.sluice.format.KeptBucket;
 import io.sluice.format.Keys;
@@ -34,7 +34,7 @@ class BucketCheckTest {
     @BeforeAll
     static void start(@TempDir Path directory) throws Exception {
         server = StoreServer.start(StoreSettings.local(directory));
-        store = new S3BlobStore(S3Settings.unsecured(List.of(server.url()), "test"));
+        store = new S3BlobStore(TestSettings.unsecured(List.of(server.url()), "test"));
     }
 
     @AfterAll

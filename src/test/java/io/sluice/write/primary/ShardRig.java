@@ -6,10 +6,10 @@ import io.sluice.common.CheckpointId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
+import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.FakeCatalog;
-import io.sluice.write.FakeLink;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.message.Envelope;
@@ -71,7 +71,7 @@ final class ShardRig implements AutoCloseable {
 
     /** The next primary is given the term's whole log, of which the last checkpoint holds the start. */
     void failOver() throws IOException {
-        assertThat(link.failure).isNull();
+        assertThat(link.failures).isEmpty();
         link.seal();
         primary.close();
         promote(link.records);

@@ -4,19 +4,19 @@ import static io.sluice.write.Operations.index;
 import static io.sluice.write.Operations.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
+import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import io.sluice.write.Condition;
 import io.sluice.write.FakeCatalog;
-import io.sluice.write.FakeLink;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
@@ -25,17 +25,16 @@ import io.sluice.write.route.WriteRouter.Refresh;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,38 +50,23 @@ class WriteRouterTest {
     private final FakeCatalog catalog = new FakeCatalog(1, "{}");
     private final ShardId shard = catalog.index().shard(0);
     private final IndexResources resources = new IndexResources();
-    private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
+    private final List<FakeView> views = new ArrayList<>();
     private final Map<String, Transport.Handler> handlers = new HashMap<>();
     private final Map<String, Primaries> nodes = new HashMap<>();
     private final AtomicInteger repliesToLose = new AtomicInteger();
     private final AtomicInteger calls = new AtomicInteger();
-    private volatile Layout layout = Layout.NONE;
+    private long layouts;
     private WriteRouter router;
     private LuceneStorage storage;
     private Primary primary;
     private FakeLink link = new FakeLink();
     private long term;
 
-    private final class Node implements ClusterView, Transport {
+    private final class Network implements Transport {
         private final String name;
 
-        Node(String name) {
+        Network(String name) {
             this.name = name;
-        }
-
-        @Override
-        public String localNode() {
-            return name;
-        }
-
-        @Override
-        public Layout layout() {
-            return layout;
-        }
-
-        @Override
-        public void onChange(Consumer<Layout> listener) {
-            listeners.add(listener);
         }
 
         @Override
@@ -105,8 +89,8 @@ class WriteRouterTest {
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
         for (String name : List.of("a", "b"))
-            nodes.put(name, new Primaries(catalog, new Schemas(catalog), new Node(name), new Node(name)));
-        router = new WriteRouter(catalog, new Node("router"), new Node("router"));
+            nodes.put(name, new Primaries(catalog, new Schemas(catalog), viewOf(name), new Network(name)));
+        router = new WriteRouter(catalog, viewOf("router"), new Network("router"));
         storage = LuceneStorage.open(folder, resources, _ -> {});
         assign("a");
         promote("a");
@@ -121,14 +105,19 @@ class WriteRouterTest {
         resources.close();
     }
 
+    private FakeView viewOf(String node) {
+        views.add(new FakeView(node));
+        return views.getLast();
+    }
+
     private void assign(@Nullable String node) {
-        layout = new Layout(
+        Layout layout = new Layout(
                 1,
-                layout.version() + 1,
+                ++layouts,
                 "a",
                 new TreeMap<>(),
                 new TreeMap<>(Map.of(shard, new Layout.Assignment(node, 0, false, List.of(), List.of()))));
-        listeners.forEach(listener -> listener.accept(layout));
+        views.forEach(view -> view.accept(layout));
     }
 
     /** Starts from nothing and replays the one term before, whose primary is never told. */

@@ -1,22 +1,20 @@
-package io.sluice.write;
+package io.sluice.shard;
 
 import io.sluice.common.SluiceException;
-import io.sluice.shard.DeposedException;
-import io.sluice.shard.IndexFile;
-import io.sluice.shard.PrimaryLink;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
-/** A log in memory. It stores at once, unless a test holds it or seals it. */
+/** A log in memory. It stores and admits merges at once, unless a test says otherwise. */
 public final class FakeLink implements PrimaryLink {
     public final List<byte[]> records = new CopyOnWriteArrayList<>();
     public final List<Long> awaited = new CopyOnWriteArrayList<>();
-    volatile CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
+    public final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    public volatile CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
     public volatile CompletableFuture<Void> visible = CompletableFuture.completedFuture(null);
     public volatile boolean full;
-    public volatile @Nullable Throwable failure;
+    public volatile Function<List<IndexFile>, CompletableFuture<Void>> onMerge = _ -> CompletableFuture.allOf();
 
     public void hold() {
         stored = new CompletableFuture<>();
@@ -53,11 +51,11 @@ public final class FakeLink implements PrimaryLink {
 
     @Override
     public CompletableFuture<Void> admitMerge(List<IndexFile> segment) {
-        return CompletableFuture.completedFuture(null);
+        return onMerge.apply(segment);
     }
 
     @Override
     public void fail(Throwable cause) {
-        failure = cause;
+        failures.add(cause);
     }
 }

@@ -1,19 +1,16 @@
-package io.sluice.sim;
+package io.sluice.cluster;
 
-import io.sluice.cluster.ClusterView;
-import io.sluice.cluster.Layout;
-import io.sluice.cluster.Stamp;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
-/** One process's knowledge of the layout. */
-public final class SimView implements ClusterView {
+/** One process's knowledge of the layout, which a test hands to it. */
+public final class FakeView implements ClusterView {
     private final String name;
-    private final List<Consumer<Layout>> listeners = new ArrayList<>();
-    private Layout layout = Layout.NONE;
+    private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
+    private volatile Layout layout = Layout.NONE;
 
-    public SimView(String name) {
+    public FakeView(String name) {
         this.name = name;
     }
 
