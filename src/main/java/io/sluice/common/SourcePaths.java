@@ -10,10 +10,11 @@ public final class SourcePaths {
 
     /** The strings, numbers and booleans, in the document's order. */
     public static List<JsonNode> values(JsonNode source, String path) {
-        return follow(source, path)
-                .flatMap(SourcePaths::elements)
-                .filter(node -> node.isValueNode() && !node.isNull())
-                .toList();
+        return valuesAndNulls(source, path).filter(node -> !node.isNull()).toList();
+    }
+
+    public static Stream<JsonNode> valuesAndNulls(JsonNode source, String path) {
+        return follow(source, path).flatMap(SourcePaths::elements).filter(JsonNode::isValueNode);
     }
 
     /** Whatever is at the path's end, as it is. */

@@ -12,6 +12,8 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedText;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,12 +30,17 @@ public final class Schema {
     private final List<DynamicTemplate> templates;
     private final Map<String, MappedField> fields;
     private final Map<String, MappedField> metadataFields;
+    private final Map<String, List<String>> copySources = new HashMap<>();
 
     private Schema(IndexRules rules, ObjectNode expanded) {
         var compiler = new MappingCompiler(rules);
         this.rules = rules;
         root = compiler.root(expanded);
         fields = compiler.fields();
+        for (MappedField field : fields.values()) {
+            for (String target : field.copyTo())
+                copySources.computeIfAbsent(target, _ -> new ArrayList<>()).add(field.name());
+        }
         templates = compiler.templates();
         metadataFields = Map.of(
                 "_id",
@@ -89,6 +96,11 @@ public final class Schema {
     public String sourcePath(MappedField field) {
         String parent = field.name().substring(0, Math.max(0, field.name().lastIndexOf('.')));
         return fields.containsKey(parent) ? parent : field.name();
+    }
+
+    /** The fields whose values {@code copy_to} also gives to the named one. */
+    List<String> copiedTo(String name) {
+        return copySources.getOrDefault(name, List.of());
     }
 
     /** Whether the name is one of a document's metadata fields, which a mapping cannot define. */

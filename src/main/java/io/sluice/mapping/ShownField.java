@@ -23,9 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ShownField(MappedField field, @Nullable ValueFormat format) {
     /** A null pattern means the field's own. */
     public static ShownField of(MappedField field, @Nullable String pattern) {
-        boolean number =
-                field.docValues() != MappedField.DocValues.NONE && field.docValues() != MappedField.DocValues.KEYWORD;
-        return new ShownField(field, number || pattern != null ? field.format(pattern, null) : null);
+        return new ShownField(field, field.isNumeric() || pattern != null ? field.format(pattern, null) : null);
     }
 
     public JsonNode ofDocValue(long docValue) {
@@ -40,17 +38,25 @@ public record ShownField(MappedField field, @Nullable ValueFormat format) {
         String path = schema.sourcePath(field);
         if (field instanceof MappedGeoPoint) return places(SourcePaths.follow(source, path));
         List<JsonNode> values = new ArrayList<>();
-        for (JsonNode value : SourcePaths.values(source, path)) {
+        for (String text : indexedTexts(Stream.concat(Stream.of(path), schema.copiedTo(path).stream()), source)) {
+            // As text, since a date's format may count in seconds, and a number is taken for milliseconds.
+            JsonNode value = TextNode.valueOf(text);
             try {
                 values.add(
                         format == null
-                                ? TextNode.valueOf(value.asText())
+                                ? value
                                 : ofDocValue(field.format(null, null).docValue(value, System::currentTimeMillis)));
             } catch (SluiceException malformed) {
                 // The mapping ignores such values, or it came after the document. Either way the field lacks this one.
             }
         }
         return values;
+    }
+
+    private List<String> indexedTexts(Stream<String> paths, JsonNode source) {
+        return paths.flatMap(path -> SourcePaths.valuesAndNulls(source, path))
+                .flatMap(value -> Stream.ofNullable(field.indexedText(value)))
+                .toList();
     }
 
     private static List<JsonNode> places(Stream<JsonNode> found) {

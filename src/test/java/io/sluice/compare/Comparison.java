@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * documents count in the statistics until a merge drops them.
  */
 public final class Comparison {
-    private static final int DOCUMENTS = 80;
+    static final int DOCUMENTS = 80;
     private static final String SEARCH = "/_search?typed_keys=true&allow_partial_search_results=false";
 
     private record Reply(int status, JsonNode body) {}
@@ -90,6 +90,8 @@ public final class Comparison {
                 pages(searches.sorted());
                 compare("POST", SEARCH, searches.aggregated());
             }
+            var options = new RandomOptions(dice);
+            for (int i = 0; i < 100; i++) compare("POST", SEARCH, options.search());
         } finally {
             compare("DELETE", "", null);
         }

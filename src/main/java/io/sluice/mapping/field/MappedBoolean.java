@@ -31,6 +31,12 @@ final class MappedBoolean extends MappedField {
     }
 
     @Override
+    public @Nullable String indexedText(JsonNode value) {
+        String text = super.indexedText(value);
+        return text != null && text.isEmpty() ? "false" : text;
+    }
+
+    @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         boolean value = !text.isEmpty() && parse(text);
         if (indexed) out.add(new StringField(name(), term(value), Field.Store.NO));

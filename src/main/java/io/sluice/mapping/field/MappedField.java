@@ -146,6 +146,17 @@ public abstract non-sealed class MappedField implements Mapped {
         if (out.size() > before && !showsExistence()) out.add(new StringField(FIELD_NAMES, name, Field.Store.NO));
     }
 
+    /** The text that {@link #index} takes a source's value for, or null if it leaves the value out. */
+    public @Nullable String indexedText(JsonNode value) {
+        if (!isNull(value.asToken(), value.asText())) return value.asText();
+        return nullValue == null ? null : nullValue.asText();
+    }
+
+    /** Whether it has a {@link #format}, with doc values or without. */
+    public final boolean isNumeric() {
+        return this instanceof MappedNumber || this instanceof MappedBoolean;
+    }
+
     abstract void indexValue(JsonToken token, String text, List<IndexableField> out);
 
     boolean isNull(JsonToken token, String text) {

@@ -1,6 +1,7 @@
 package io.sluice.mapping.field;
 
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
 import java.util.List;
@@ -64,6 +65,12 @@ public final class MappedKeyword extends MappedTerms {
         if (!indexed) return SortedSetDocValuesField.newSlowExactQuery(name(), term(value));
         Query query = new TermQuery(new Term(name(), term(value)));
         return scored ? query : new ConstantScoreQuery(query);
+    }
+
+    @Override
+    public @Nullable String indexedText(JsonNode value) {
+        String text = super.indexedText(value);
+        return text == null || text.length() > ignoreAbove ? null : term(text).utf8ToString();
     }
 
     @Override

@@ -32,6 +32,7 @@ final class NumberSort {
     private final ValueFormat format;
     private final LongSupplier nowMillis;
     private final boolean whole;
+    private final boolean single;
 
     /** Whether a document's values are combined into a new one, and not just picked from. */
     private final boolean combined;
@@ -42,6 +43,7 @@ final class NumberSort {
         this.format = field.format(null, null);
         this.nowMillis = nowMillis;
         this.whole = field.docValues() == MappedField.DocValues.LONG;
+        this.single = field.type().equals("float") || field.type().equals("half_float");
         this.combined = key.mode() != Mode.MIN && key.mode() != Mode.MAX;
         if (combined && isUnsigned())
             throw SluiceException.illegalArgument("a sort by " + field + " supports only the modes [min] and [max]");
@@ -69,7 +71,7 @@ final class NumberSort {
         if (whole || isUnsigned()) return field.exact(value);
         if (value == Long.MAX_VALUE) return Double.POSITIVE_INFINITY;
         if (value == Long.MIN_VALUE) return Double.NEGATIVE_INFINITY;
-        return combined
+        return combined && !single
                 ? NumericUtils.sortableLongToDouble(value)
                 : format.sortValue(value).numberValue();
     }
@@ -79,15 +81,14 @@ final class NumberSort {
         // JavaScript rounds the extremes to numbers just outside a long.
         if (value.asText().endsWith("Infinity") || (whole && Math.abs(value.doubleValue()) >= 0x1p63))
             return (long) SortColumn.number(value);
-        return combined && !whole
-                ? NumericUtils.doubleToSortableLong(SortColumn.number(value))
-                : format.docValue(value, nowMillis);
+        return combined && !whole ? nearest(SortColumn.number(value)) : format.docValue(value, nowMillis);
     }
 
     private long nearest(Number given) {
         long extreme = given.doubleValue() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
         if (Double.isInfinite(given.doubleValue())) return extreme;
-        if (combined && !whole) return NumericUtils.doubleToSortableLong(Scalars.nearestDouble(given));
+        if (combined && !whole)
+            return sortable(single ? Float.parseFloat(given.toString()) : Scalars.nearestDouble(given));
         try {
             return whole
                     ? Scalars.decimal(given).toBigInteger().longValueExact()
@@ -96,6 +97,11 @@ final class NumberSort {
             // It is outside the type's range.
             return extreme;
         }
+    }
+
+    /** A sum that overflows is shown like no value, so it must sort like none. */
+    private static long sortable(double value) {
+        return Double.isInfinite(value) ? (long) value : NumericUtils.doubleToSortableLong(value);
     }
 
     private long combine(SortedNumericDocValues values) throws IOException {
@@ -109,9 +115,10 @@ final class NumberSort {
             wholeSum += value;
             sum += field.decode(value);
         }
-        // A sum that overflows is shown like no value, so it must sort like none.
-        if (Double.isInfinite(sum)) return nearest(sum);
-        if (!whole) return NumericUtils.doubleToSortableLong(key.mode() == Mode.SUM ? sum : sum / used);
+        if (!whole) {
+            double result = key.mode() == Mode.SUM ? sum : sum / used;
+            return sortable(single ? (float) result : result);
+        }
         if (key.mode() == Mode.SUM || used == 1) return wholeSum;
         return Math.round((key.mode() == Mode.AVG ? (double) wholeSum : sum) / used);
     }
