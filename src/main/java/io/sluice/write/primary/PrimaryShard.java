@@ -9,7 +9,6 @@ import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
-import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.ShardStats;
@@ -17,7 +16,6 @@ import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.Stamp;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -120,7 +118,8 @@ final class PrimaryShard implements Primary {
         if (!isActive()) return answered(new ShardReply.NotHere());
         List<Outcome> earlier = ledger.receipts().find(request.stamp());
         if (earlier != null)
-            return new Turn.Answered(after(link.confirm(), withSources(request.operations(), earlier)));
+            return new Turn.Answered(
+                    after(link.confirm(), Reads.withSources(request.operations(), earlier, documents)));
         if (ledger.receipts().isFinished(request.stamp())) {
             return answered(new ShardReply.Unknown("the batch came after its receipt was dropped"));
         }
@@ -181,41 +180,13 @@ final class PrimaryShard implements Primary {
         }
     }
 
-    /** A receipt holds no sources, so a repeated update gets its source only while the document is unchanged. */
-    private List<Outcome> withSources(List<Operation> operations, List<Outcome> receipt) throws IOException {
-        List<Outcome> outcomes = new ArrayList<>(receipt);
-        for (int i = 0; i < outcomes.size(); i++) {
-            if (operations.get(i).action() instanceof Operation.Update update
-                    && update.returnSource()
-                    && outcomes.get(i) instanceof Outcome.Written written) {
-                Document current = documents.find(operations.get(i).id(), true);
-                if (current != null && current.revision().equals(written.revision())) {
-                    outcomes.set(i, new Outcome.Written(written.result(), written.revision(), current.source()));
-                }
-            }
-        }
-        return outcomes;
-    }
-
     CompletableFuture<ShardReply> read(List<Operation> operations) throws IOException {
         if (!isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
-        List<Outcome> outcomes = new ArrayList<>(operations.size());
-        long bytes = 0;
+        List<Outcome> outcomes;
         try (ShardView published = storage.acquire()) {
-            for (Operation operation : operations) {
-                if (bytes > Batch.MAX_DOCUMENT_BYTES) {
-                    outcomes.add(Batch.tooManyBytes());
-                    continue;
-                }
-                Document found;
-                if (operation.action() instanceof Operation.Get get && get.realtime())
-                    found = documents.find(operation.id(), true);
-                else if (published != null) found = ShardDocuments.findPublished(published, operation.id());
-                else return CompletableFuture.completedFuture(new ShardReply.NotHere());
-                bytes += found == null ? 0 : found.sourceBytes();
-                outcomes.add(found == null ? new Outcome.Missing() : new Outcome.Found(found));
-            }
+            outcomes = Reads.get(operations, documents, published);
         }
+        if (outcomes == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         counts.addGets(operations.size());
         return after(link.confirm(), outcomes);
     }
@@ -225,8 +196,8 @@ final class PrimaryShard implements Primary {
         Mappings.Versioned mapping = host.mappings().require(find.mappingVersion());
         try (ShardView published = storage.acquire()) {
             if (published == null || !isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
-            ShardReply found = new ShardReply.Done(
-                    MatchFinder.find(find.matches(), published, mapping.schema()), published.maxSeqNo());
+            ShardReply found =
+                    new ShardReply.Done(Reads.find(find.matches(), published, mapping.schema()), published.maxSeqNo());
             return link.confirm().thenApply(_ -> found);
         }
     }

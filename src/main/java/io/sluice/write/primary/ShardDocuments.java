@@ -1,9 +1,6 @@
 package io.sluice.write.primary;
 
-import io.sluice.index.ShardView;
-import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocument;
-import io.sluice.index.document.StoredDocuments;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.write.Document;
 import io.sluice.write.Revision;
@@ -13,10 +10,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.ScoreDoc;
-import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +36,6 @@ final class ShardDocuments {
         if (recent != null) return recent.deleted() ? null : recent;
         StoredDocument stored = writer.lookup(id, withSource);
         return stored == null ? null : from(stored);
-    }
-
-    static @Nullable Document findPublished(ShardView view, String id) throws IOException {
-        IndexSearcher searcher = new IndexSearcher(view.reader());
-        searcher.setQueryCache(null);
-        ScoreDoc[] hits = searcher.search(new TermQuery(new Term(MetadataFields.ID, id)), 1).scoreDocs;
-        return hits.length == 0 ? null : from(new StoredDocuments(view.reader()).read(hits[0].doc, true));
     }
 
     static Document from(StoredDocument stored) {
