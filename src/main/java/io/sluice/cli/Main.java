@@ -3,6 +3,7 @@ package io.sluice.cli;
 import io.sluice.bench.BenchCommand;
 import io.sluice.bench.DemoCommand;
 import io.sluice.check.CheckCommand;
+import io.sluice.common.Arguments;
 import io.sluice.common.Failures;
 import io.sluice.coordinator.CoordinatorCommand;
 import io.sluice.launch.DownCommand;
@@ -22,7 +23,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point behind {@code bin/sluice}. The process exits when its command returns, so servers block. */
@@ -65,12 +65,11 @@ public final class Main {
                 .registerConverter(Duration.class, new DurationConverter())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                .setParameterExceptionHandler((mistake, _) -> reportMistake(mistake))
+                .setParameterExceptionHandler((mistake, _) -> reportMistake(mistake, mistake.getCommandLine()))
                 .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
     }
 
-    private static int reportMistake(ParameterException mistake) {
-        CommandLine command = mistake.getCommandLine();
+    private static int reportMistake(Throwable mistake, CommandLine command) {
         String name = command.getCommandSpec().qualifiedName();
         command.getErr().printf("%s: %s (see '%s --help')%n", name, mistake.getMessage(), name);
         return CommandLine.ExitCode.USAGE;
@@ -78,6 +77,7 @@ public final class Main {
 
     private static int reportFailure(Exception failure, CommandLine command) {
         Throwable cause = Failures.unwrap(failure);
+        if (cause instanceof Arguments.MistakeException) return reportMistake(cause, command);
         // These are bugs, where the trace is the message.
         if (cause instanceof NullPointerException || cause.getMessage() == null) LOG.error("unexpected failure", cause);
         command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), describe(cause));

@@ -1,5 +1,6 @@
 package io.sluice.client;
 
+import io.sluice.common.Arguments;
 import io.sluice.launch.LocalCluster;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityOption;
@@ -50,7 +51,7 @@ public final class NodeOptions {
     public List<Endpoint> nodes() {
         if (!urls.isEmpty()) return urls.stream().map(Endpoint::new).toList();
         LocalCluster cluster = cluster();
-        if (cluster == null) throw new IllegalArgumentException("name the servers with --url or --cluster");
+        if (cluster == null) throw new Arguments.MistakeException("name the servers with --url or --cluster");
         return cluster.nodes().stream()
                 .map(node -> new Endpoint(URI.create(node.url())))
                 .toList();
@@ -60,7 +61,7 @@ public final class NodeOptions {
         Security security = security();
         if (user == null) return new Access(security == null ? null : security.authorization("admin"), authority());
         String password = System.getenv(PASSWORD_VARIABLE);
-        if (password == null) throw new IllegalArgumentException("--user needs the password in " + PASSWORD_VARIABLE);
+        if (password == null) throw new Arguments.MistakeException("--user needs the password in " + PASSWORD_VARIABLE);
         return new Access(Security.basicAuthorization(user, password), authority());
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.security;
 
+import io.sluice.common.Arguments;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ public final class SecurityOption {
     /** As {@link #security}, for a process that will listen on the host. Beyond loopback the option is required. */
     public @Nullable Security securityToListenOn(String host) throws UnknownHostException {
         if (directory == null && !Stream.of(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress)) {
-            throw new IllegalArgumentException("refusing to listen on " + host + " without TLS and passwords. Run"
+            throw new Arguments.MistakeException("refusing to listen on " + host + " without TLS and passwords. Run"
                     + " `sluice secure --dir DIR --hosts NAME,...` once, and pass `--security DIR` to every process.");
         }
         return security();

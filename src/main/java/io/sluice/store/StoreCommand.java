@@ -1,5 +1,7 @@
 package io.sluice.store;
 
+import static io.sluice.common.Arguments.require;
+
 import io.sluice.blob.s3.StoreCredentials;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityOption;
@@ -104,9 +106,8 @@ public final class StoreCommand implements Callable<Integer> {
     }
 
     StoreSettings settings() {
-        if ((tlsCertificate == null) != (tlsKey == null))
-            throw new IllegalArgumentException("--tls-cert and --tls-key go together");
-        if (journalBodies && journal == null) throw new IllegalArgumentException("--journal-bodies needs --journal");
+        require((tlsCertificate == null) == (tlsKey == null), "--tls-cert and --tls-key go together");
+        require(!journalBodies || journal != null, "--journal-bodies needs --journal");
         StoreCredentials keys =
                 StoreCredentials.load(credentials, System.getenv()).orElse(null);
         StoreSettings.Tls tls =

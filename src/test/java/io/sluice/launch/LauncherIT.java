@@ -81,6 +81,9 @@ class LauncherIT {
         assertThat(Script.run("bench", "--duration", "soon").failure())
                 .hasLineCount(1)
                 .contains("'soon' is not a duration");
+        Script mistake = Script.run("verify", "--cluster", directory, "--rps=0");
+        assertThat(mistake.failure()).hasLineCount(1).contains("--rps must be at least 1");
+        assertThat(mistake.exitCode()).isEqualTo(2);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sluice.blob.s3;
 
+import io.sluice.common.Arguments;
 import io.sluice.security.Security;
 import java.net.URI;
 import java.nio.file.Path;
@@ -48,13 +49,13 @@ public final class S3Options {
     public S3Settings toSettings(String clientName, @Nullable Security security) {
         if (awsCredentials) {
             if (credentialsFile != null)
-                throw new IllegalArgumentException("give --aws-credentials or --store-credentials, not both");
+                throw new Arguments.MistakeException("give --aws-credentials or --store-credentials, not both");
             return settings(clientName, DefaultCredentialsProvider.builder().build(), trustedCa);
         }
         Optional<StoreCredentials> given = StoreCredentials.load(credentialsFile, System.getenv());
         if (given.isPresent()) return settings(clientName, given.get().provider(), trustedCa);
         if (endpoints.isEmpty()) {
-            throw new IllegalArgumentException(
+            throw new Arguments.MistakeException(
                     "give --store-url, or for Amazon S3 --aws-credentials or --store-credentials");
         }
         if (security == null) return settings(clientName, StoreCredentials.PLACEHOLDER.provider(), trustedCa);

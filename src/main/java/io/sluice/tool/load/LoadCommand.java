@@ -1,5 +1,7 @@
 package io.sluice.tool.load;
 
+import static io.sluice.common.Arguments.require;
+
 import io.sluice.client.NodeOptions;
 import io.sluice.tool.Connection;
 import io.sluice.tool.Progress;
@@ -59,9 +61,9 @@ public final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        if (batchSize < 1 || parallel < 1 || parallel > 256 || rate < 0)
-            throw new IllegalArgumentException(
-                    "--batch must be at least 1, --parallel from 1 to 256, and --rate at least 0");
+        require(
+                batchSize >= 1 && parallel >= 1 && parallel <= 256 && rate >= 0,
+                "--batch must be at least 1, --parallel from 1 to 256, and --rate at least 0");
         Progress progress = new Progress();
         Tally tally = new Tally(progress);
         try (FileInputStream in =

@@ -1,5 +1,7 @@
 package io.sluice.tool.verify;
 
+import static io.sluice.common.Arguments.require;
+
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Options;
 import io.sluice.blob.s3.S3Settings;
@@ -54,7 +56,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException, ExecutionException {
-        if (requestsPerSecond < 1) throw new IllegalArgumentException("--rps must be at least 1");
+        require(requestsPerSecond >= 1, "--rps must be at least 1");
         BucketCheck.Report report;
         BucketReader bucket;
         try (S3BlobStore store = new S3BlobStore(settings());
