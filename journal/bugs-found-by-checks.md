@@ -28,6 +28,7 @@
 | Review | Overlapping fuzzy terms were scored by a hash seed of the JVM, so replicas could rank differently | The order is fixed |
 | Review | `_delete_by_query` ignored a write block. Paging skipped or repeated hits over a field that is long in one index and float in another. A scroll froze `now` for other searches | Each has a fix and a test |
 | Review of the checker | Once journals were read one at a time, a stray manifest could stand in for the one that a head named | The judge matches its key, offset and length. Matching the key alone, our first fix, still passed three bad histories |
+| Review | An index deleted between a node's claim of a shard and its first checkpoint ended that node's whole writer. Not ending it would not have been enough: with no checkpoint to release, the deletion seals the writer 10 s later. Skipping that seal would let a slow primary take writes after the deletion | The claimant, which alone knows that it will never publish, writes the tombstone |
 | Fuzzing | Shard ids and the catalog's JSON were trusted once their checksum passed | Both are validated |
 
 ## Planted bugs
