@@ -17,10 +17,6 @@ public final class Bucket {
     private final StoreHealth health;
     private final AtomicLong jobs = new AtomicLong();
 
-    public Bucket(Fibers fibers, BlobStore urgent, BlobStore bulk, long partBytes) {
-        this(fibers, priority -> priority == Priority.URGENT ? urgent : bulk, partBytes);
-    }
-
     public Bucket(Fibers fibers, Function<Priority, BlobStore> clients, long partBytes) {
         this.partBytes = partBytes;
         this.fibers = fibers;

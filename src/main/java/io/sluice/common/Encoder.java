@@ -74,10 +74,6 @@ public final class Encoder {
         return list(values, (text, out) -> out.string(text));
     }
 
-    public int size() {
-        return size;
-    }
-
     public byte[] toBytes() {
         return Arrays.copyOf(buffer, size);
     }

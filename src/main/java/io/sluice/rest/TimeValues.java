@@ -35,10 +35,4 @@ public final class TimeValues {
         // Capped at about 73 years, so that adding it to a clock reading cannot overflow.
         return Duration.ofNanos(Math.min(unit.toNanos(Long.parseLong(parts.group(1))), Long.MAX_VALUE / 4));
     }
-
-    /** The inverse of {@link #parse}, in whole seconds where that is exact. */
-    public static String format(long millis) {
-        if (millis < 0) return "-1";
-        return millis % 1000 == 0 ? millis / 1000 + "s" : millis + "ms";
-    }
 }

@@ -2,7 +2,6 @@ package io.sluice.store;
 
 import io.sluice.blob.s3.StoreCredentials;
 import io.sluice.store.fault.Latency;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -55,19 +54,5 @@ public record StoreSettings(
                             + " Pass --security with the folder that `sluice secure` wrote, or give --tls-cert and --tls-key and set "
                             + StoreCredentials.ACCESS_KEY + " and " + StoreCredentials.SECRET_KEY + ".");
         }
-    }
-
-    /** A fast, uncapped store on a free loopback port. */
-    public static StoreSettings local(Path directory) {
-        return new StoreSettings(
-                directory,
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                0,
-                Latency.NONE,
-                0,
-                null,
-                null,
-                null,
-                Group.ALONE);
     }
 }

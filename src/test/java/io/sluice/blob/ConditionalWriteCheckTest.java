@@ -30,8 +30,7 @@ final class ConditionalWriteCheckTest {
         Fibers fibers = new ThreadFibers();
         try (S3BlobStore store = new S3BlobStore(TestSettings.unsecured(
                 List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "test"))) {
-            Requests requests =
-                    new Bucket(fibers, store, store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
+            Requests requests = new Bucket(fibers, _ -> store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
             assertThatThrownBy(() -> fibers.run(() -> ConditionalWriteCheck.run(requests))
                             .join())
                     .hasMessageContaining("ignores conditional writes")

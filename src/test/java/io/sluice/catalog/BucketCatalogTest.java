@@ -155,7 +155,7 @@ final class BucketCatalogTest {
 
     private BucketCatalog open(World world, SimFibers fibers, SimBucket shared) {
         SimStore store = new SimStore(world, shared, fibers, faults);
-        return new BucketCatalog(fibers, new Bucket(fibers, store, store, Bucket.PART_BYTES));
+        return new BucketCatalog(fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES));
     }
 
     private Catalog read(World world, SimBucket shared) {

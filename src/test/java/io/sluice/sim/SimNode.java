@@ -110,7 +110,7 @@ final class SimNode {
         final SortedMap<ShardId, ModelPrimary> primaries = new TreeMap<>();
         final NodeContext context = new NodeContext(
                 fibers,
-                new Bucket(fibers, store, store, settings.partBytes()),
+                new Bucket(fibers, _ -> store, settings.partBytes()),
                 network.connect(name, fibers),
                 view,
                 this,

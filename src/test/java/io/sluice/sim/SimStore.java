@@ -32,17 +32,12 @@ public final class SimStore implements BlobStore {
     private final SimFibers process;
     private final Faults faults;
     private final Map<String, Page> earlierLists = new HashMap<>();
-    private long requests;
 
     public SimStore(World world, SimBucket bucket, SimFibers process, Faults faults) {
         this.world = world;
         this.bucket = bucket;
         this.process = process;
         this.faults = faults;
-    }
-
-    public long requests() {
-        return requests;
     }
 
     @Override
@@ -125,7 +120,6 @@ public final class SimStore implements BlobStore {
     }
 
     private <T> CompletableFuture<T> request(double medianMillis, Supplier<T> effect) {
-        requests++;
         CompletableFuture<T> reply = new CompletableFuture<>();
         long latency = world.latency(medianMillis, medianMillis * 5) * (world.now() < faults.slowUntil ? 40 : 1);
         long arrival = world.random().nextLong(latency + 1);

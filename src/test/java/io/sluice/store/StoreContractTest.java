@@ -24,7 +24,7 @@ class StoreContractTest extends BlobStoreContract {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        store = new TestStore(StoreSettings.local(directory));
+        store = new TestStore(TestStore.localSettings(directory));
         client = store.client("test");
     }
 

@@ -38,7 +38,7 @@ class StoreFaultsTest {
 
     @BeforeEach
     void start(@TempDir Path directory) throws IOException {
-        store = new TestStore(StoreSettings.local(directory));
+        store = new TestStore(TestStore.localSettings(directory));
         victim = store.client("victim");
         healthy = store.client("healthy");
     }
@@ -103,10 +103,10 @@ class StoreFaultsTest {
 
     @Test
     void delayedListingShowsThePast(@TempDir Path directory) throws IOException {
-        try (TestStore before = new TestStore(StoreSettings.local(directory))) {
+        try (TestStore before = new TestStore(TestStore.localSettings(directory))) {
             before.client("a").put("old", body("x"), Condition.NONE).join();
         }
-        try (TestStore after = new TestStore(StoreSettings.local(directory))) {
+        try (TestStore after = new TestStore(TestStore.localSettings(directory))) {
             BlobStore client = after.client("a");
             client.delete(List.of("old")).join();
             client.put("new", body("x"), Condition.NONE).join();

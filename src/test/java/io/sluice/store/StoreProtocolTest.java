@@ -35,7 +35,7 @@ class StoreProtocolTest {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
-        store = new TestStore(StoreSettings.local(directory));
+        store = new TestStore(TestStore.localSettings(directory));
         sdk = S3Client.builder()
                 .endpointOverride(store.urls().getFirst())
                 .forcePathStyle(true)

@@ -73,8 +73,8 @@ class StoreRecoveryTest {
 
     @Test
     void refusesADirectoryInUseOrFromAnotherGroup() throws IOException {
-        try (TestStore _ = new TestStore(StoreSettings.local(directory.resolve("member0")))) {
-            assertThatThrownBy(() -> new TestStore(StoreSettings.local(directory.resolve("member0"))))
+        try (TestStore _ = new TestStore(TestStore.localSettings(directory.resolve("member0")))) {
+            assertThatThrownBy(() -> new TestStore(TestStore.localSettings(directory.resolve("member0"))))
                     .hasMessageContaining("another store");
         }
         assertThatThrownBy(() -> TestStore.group(directory, 2)).hasMessageContaining("cannot be resized");
@@ -111,6 +111,6 @@ class StoreRecoveryTest {
     }
 
     private TestStore open() throws IOException {
-        return new TestStore(StoreSettings.local(directory));
+        return new TestStore(TestStore.localSettings(directory));
     }
 }

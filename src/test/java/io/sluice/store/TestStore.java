@@ -32,7 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** A store, or a group of them, in this JVM, with its clients and admin calls. */
-final class TestStore implements Closeable {
+public final class TestStore implements Closeable {
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -72,7 +72,7 @@ final class TestStore implements Closeable {
     static StoreSettings withJournal(Path directory, Path journal) {
         return new StoreSettings(
                 directory,
-                StoreSettings.local(directory).address(),
+                localSettings(directory).address(),
                 0,
                 Latency.NONE,
                 0,
@@ -143,5 +143,19 @@ final class TestStore implements Closeable {
     public void close() throws IOException {
         clients.forEach(S3BlobStore::close);
         for (StoreServer server : servers) server.close();
+    }
+
+    /** A fast, uncapped store on a free loopback port. */
+    public static StoreSettings localSettings(Path directory) {
+        return new StoreSettings(
+                directory,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                0,
+                Latency.NONE,
+                0,
+                null,
+                null,
+                null,
+                StoreSettings.Group.ALONE);
     }
 }

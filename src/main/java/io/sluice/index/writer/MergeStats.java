@@ -5,7 +5,7 @@ package io.sluice.index.writer;
  *
  * @param current queued, running or held
  * @param held written, and waiting to be admitted
- * @param total finished and admitted; the bytes and time are theirs
+ * @param total finished and admitted
  * @param dropped not admitted
  */
-public record MergeStats(int current, int held, long total, long totalBytes, long totalMillis, long dropped) {}
+public record MergeStats(int current, int held, long total, long dropped) {}

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.LeafReader;
@@ -39,8 +38,6 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private boolean cancelled;
     private int held;
     private long total;
-    private long totalBytes;
-    private long totalNanos;
     private long dropped;
 
     ShardMerges(ShardWriter.Home home, PrimaryLink link, Consumer<Throwable> onFailure) {
@@ -77,7 +74,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         for (String name : SegmentFiles.of(segment.getSegmentName()))
             files.add(home.folder().require(name).file);
         home.cores().offer(List.of(segment));
-        beginHold(job, files);
+        beginHold(job);
         try {
             CompletableFuture.anyOf(link.admitMerge(files), job.merge.aborted).join();
         } catch (RuntimeException e) {
@@ -92,9 +89,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         }
     }
 
-    private synchronized void beginHold(Job job, List<IndexFile> files) {
-        job.bytes = files.stream().mapToLong(IndexFile::length).sum();
-        job.workNanos = System.nanoTime() - job.startNanos;
+    private synchronized void beginHold(Job job) {
         Objects.requireNonNull(job.ticket).freeSlot();
         held++;
     }
@@ -106,10 +101,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
 
     private synchronized void finish(Job job) {
         jobs.remove(job);
-        if (job.merge.isAborted()) return;
-        total++;
-        totalBytes += job.bytes;
-        totalNanos += job.workNanos;
+        if (!job.merge.isAborted()) total++;
     }
 
     /** Aborts every merge, now and later, without waiting for any. */
@@ -119,7 +111,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     }
 
     synchronized MergeStats stats() {
-        return new MergeStats(jobs.size(), held, total, totalBytes, TimeUnit.NANOSECONDS.toMillis(totalNanos), dropped);
+        return new MergeStats(jobs.size(), held, total, dropped);
     }
 
     /** A writer that closes, as it does by itself after a failure, aborts its merges and waits for each to end. */
@@ -141,9 +133,6 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         private final MergeSource source;
         private final WatchedMerge merge;
         private MergeLanes.@Nullable Ticket ticket;
-        private long startNanos;
-        private long workNanos;
-        private long bytes;
 
         Job(MergeSource source, WatchedMerge merge) {
             this.source = source;
@@ -152,7 +141,6 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
 
         @Override
         public void run() {
-            startNanos = System.nanoTime();
             RUNNING_HERE.set(this);
             try {
                 source.merge(merge);

@@ -39,10 +39,6 @@ public final class S3Error extends RuntimeException {
         return status;
     }
 
-    public String code() {
-        return code;
-    }
-
     public Xml toXml() {
         return new Xml("Error").add("Code", code).add("Message", String.valueOf(getMessage()));
     }

@@ -56,7 +56,7 @@ final class SizedNode implements ShardHost {
         BlobStore store = new StandardStore(site, fibers, hollow);
         context = new NodeContext(
                 fibers,
-                new Bucket(fibers, store, store, Bucket.PART_BYTES),
+                new Bucket(fibers, _ -> store, Bucket.PART_BYTES),
                 site.network().connect(name, fibers),
                 view,
                 this,

@@ -9,7 +9,7 @@ import io.sluice.format.KeptBucket;
 import io.sluice.format.Keys;
 import io.sluice.format.StoredFile;
 import io.sluice.store.StoreServer;
-import io.sluice.store.StoreSettings;
+import io.sluice.store.TestStore;
 import io.sluice.tool.Progress;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,7 +33,7 @@ class BucketCheckTest {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws Exception {
-        server = StoreServer.start(StoreSettings.local(directory));
+        server = StoreServer.start(TestStore.localSettings(directory));
         store = new S3BlobStore(TestSettings.unsecured(List.of(server.url()), "test"));
     }
 
