@@ -96,7 +96,7 @@ final class QueryString extends QueryParser {
         MappedField field = name == null ? null : matcher.scope().field(name);
         if (timeZone != null && field != null && field.type().equals("date"))
             return getRangeQuery(name, text, text, true, true);
-        return matcher.matchIfAnyTerms(type, fields(name), text, 0, tieBreaker);
+        return matcher.matchIfAnyTerms(type, fields(name), text, getPhraseSlop(), tieBreaker);
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.util.List;
 final class RandomOptions {
     private static final int ALL = 1000;
 
-    /** An odd document may have a date in any year, and so make too many buckets. */
+    /** An odd document may have a date in any year, or a malformed value on which OpenSearch's {@code fields} fails. */
     private static final ObjectNode REGULAR = json("{'range':{'n':{'lt':" + Comparison.DOCUMENTS + "}}}");
 
     private final Dice dice;
@@ -29,7 +29,7 @@ final class RandomOptions {
         return search.setAll(
                 switch (dice.between(0, 8)) {
                     case 0 -> object("sort", List.of(combinedKey(), "n"));
-                    case 1 -> object("fields", dice.some(1, 2, this::field));
+                    case 1 -> object("query", REGULAR, "fields", dice.some(1, 2, this::field));
                     case 2 -> highlighted();
                     case 3, 4 -> object("query", textQuery());
                     default ->
@@ -56,10 +56,10 @@ final class RandomOptions {
     }
 
     private Object field() {
-        // OpenSearch finds no value under a key with a dot, nor copied ones unless a document has every source.
+        // OpenSearch can miss values that are copied, are under a key with a dot, or are a scaled float's null_value.
         return dice.pick(
                 dice.among(KEYWORDS),
-                dice.pick("stock", "price", "rating", "active", "title"),
+                dice.pick("stock", "rating", "active", "title"),
                 "seller.n*",
                 object("field", "listed", "format", dice.pick("epoch_millis", "yyyy/MM/dd HH", "basic_date")));
     }
@@ -278,8 +278,8 @@ final class RandomOptions {
                                 dice.pick(false, "brand")));
             case 1 ->
                 object(
-                        dice.pick("stats", "avg", "max"),
-                        object("field", dice.pick("stock", "rating"), "format", dice.maybe("0.0")));
+                        dice.pick("sum", "min", "max"),
+                        object("field", dice.pick("stock", "rating"), "format", dice.maybe("0.00")));
             default ->
                 object(dice.pick("cardinality", "value_count"), object("field", "brand", "missing", dice.maybe("zed")));
         };
