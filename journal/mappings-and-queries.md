@@ -60,4 +60,27 @@ statistics of whichever it meets first in a hash map. That map's order depends o
 skip hits. Fixing the seed would give up its defence against crafted collisions, and a stable hash would keep one arbitrary answer. Each expansion now keeps its own
 statistics (`FuzzyRewrite`), so such a query scores as the sum of its words, which is neither of OpenSearch's answers.
 
-The last run, seeds 100 to 149, sent 15,175 requests. Both refused 255, and 2 answers differed, both such totals.
+Seeds 100 to 149 sent 15,175 requests. Both refused 255, and 2 answers differed, both such totals.
+
+## More seeds, and more options
+
+One score among seeds 1000 to 1025 looked like the fuzzy difference, and `explain` on both engines showed that it was. In `4k~1 | 42`, the fuzzy word
+reaches `42` too. OpenSearch scored that term once, with a boost of 1.5 and its own document frequency of 19. Sluice scored it twice, once with the blended 21.
+
+A hundred new seeds then found three faults, each in one request of 30,440. So 15,175 requests had been too few to call the matter closed.
+
+| Fault | Found by |
+|---|---|
+| With `analyze_wildcard`, a word that has synonyms lost its star, so `red*` missed `reddish` | Seed 2028, on a closer look |
+| `match_bool_prefix` took a last word for finished where OpenSearch, among synonyms of several words, does not | Seed 2058 |
+| A lone function with a boosted `match_all` as its filter had its weight averaged out | Seed 2022 |
+| A hit's `fields` ignored `null_value`, normalizers, `ignore_above` and `copy_to` | `RandomOptions` |
+| They showed a date in epoch seconds a thousand times too small, and a number without doc values as text | Reading that code |
+| The sum, average and median of floats sorted as doubles, which broke ties differently | `RandomOptions` |
+| `query_string` of the type `phrase` ignored `phrase_slop` outside quotes | `RandomOptions` |
+
+Asking for options that the generator had never used paid better than more seeds: `RandomOptions` differed 62 times in its first 8 seeds.
+Date histograms and top hits, which it also added, showed no fault.
+
+We kept our answer in two cases. OpenSearch 3.5 shifts an epoch bound by `time_zone`, although it is an instant. And for `tv*` with the synonym
+`red shoe` it searches for `red` or `tv` or `shoe*`.
