@@ -1,5 +1,7 @@
 package io.sluice.bench;
 
+import static io.sluice.common.Arguments.require;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.measure.Report;
@@ -57,18 +59,18 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        if (traffic.part().count() > 1 && (search.raise != null || !(loadOnly || traffic.reuse))) {
-            throw new IllegalArgumentException("--part needs --load-only or --reuse, and does not go with --find-max");
-        }
+        boolean alone = traffic.part().count() == 1;
+        require(alone || loadOnly || traffic.reuse, "--part needs --load-only or --reuse");
+        require(
+                search.raise == null || (alone && !loadOnly && recordFile == null && startAt == null),
+                "--find-max does not go with --part, --load-only, --record or --start-at");
         search.validate();
-        if (search.raise != null && recordFile != null)
-            throw new IllegalArgumentException("--record does not go with --find-max");
         // A path that cannot be written should fail now, not after the run.
         if (recordFile != null) Files.writeString(recordFile, "");
         try (Writer timeline = timelineFile == null ? Writer.nullWriter() : Files.newBufferedWriter(timelineFile);
                 Bench bench = Bench.open(target, traffic)) {
             bench.prepare(System.err::println);
-            if (loadOnly && traffic.part().count() > 1) return 0;
+            if (loadOnly && !alone) return 0;
             bench.awaitLoaded();
             if (loadOnly) return 0;
             bench.connectMarkers();

@@ -1,5 +1,7 @@
 package io.sluice.bench;
 
+import static io.sluice.common.Arguments.require;
+
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Results;
 import io.sluice.bench.measure.Timing;
@@ -59,8 +61,7 @@ final class LoadSearch {
     private double lowestMissed = Double.POSITIVE_INFINITY;
 
     void validate() {
-        if (!(growth > 1 && growth <= 10))
-            throw new IllegalArgumentException("--step-growth must be above 1, up to 10");
+        require(growth > 1 && growth <= 10, "--step-growth must be above 1, up to 10");
     }
 
     /** The limits that a step missed. */

@@ -1,5 +1,7 @@
 package io.sluice.check;
 
+import static io.sluice.common.Arguments.require;
+
 import io.sluice.check.fault.FaultKind;
 import io.sluice.check.fault.Faults;
 import io.sluice.check.fault.Rig;
@@ -71,7 +73,7 @@ public final class CheckCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         load.validate();
-        if (nodes < 3) throw new IllegalArgumentException("--nodes must be at least 3");
+        require(nodes >= 3, "--nodes must be at least 3");
         Path directory = emptyDirectory();
         Path clients = directory.resolve("clients.jsonl");
         Path store = directory.resolve("store.jsonl");
@@ -138,7 +140,7 @@ public final class CheckCommand implements Callable<Integer> {
     private Path emptyDirectory() throws IOException {
         if (chosenDirectory == null) return Files.createTempDirectory("sluice-check-");
         try (Stream<Path> files = Files.list(Files.createDirectories(chosenDirectory))) {
-            if (files.findAny().isPresent()) throw new IllegalArgumentException(chosenDirectory + " is not empty");
+            require(files.findAny().isEmpty(), chosenDirectory + " is not empty");
         }
         return chosenDirectory.toAbsolutePath().normalize();
     }

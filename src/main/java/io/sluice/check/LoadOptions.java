@@ -1,5 +1,7 @@
 package io.sluice.check;
 
+import static io.sluice.common.Arguments.require;
+
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -18,8 +20,8 @@ final class LoadOptions {
     int shards = 3;
 
     void validate() {
-        if (rate < 1 || rate > 100_000) throw new IllegalArgumentException("--rate must be from 1 to 100000");
+        require(rate >= 1 && rate <= 100_000, "--rate must be from 1 to 100000");
         // One search must be able to return every document.
-        if (shards < 1 || shards > 100) throw new IllegalArgumentException("--shards must be from 1 to 100");
+        require(shards >= 1 && shards <= 100, "--shards must be from 1 to 100");
     }
 }

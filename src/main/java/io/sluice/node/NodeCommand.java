@@ -1,5 +1,7 @@
 package io.sluice.node;
 
+import static io.sluice.common.Arguments.require;
+
 import io.sluice.blob.s3.S3Options;
 import io.sluice.security.SecurityOption;
 import java.io.IOException;
@@ -84,12 +86,11 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (cleanupGrace.toMillis() < 1_000) throw new IllegalArgumentException("--cleanup-grace must be at least 1s");
-        if (warmUpRounds < 0) throw new IllegalArgumentException("--warm-up-rounds cannot be negative");
-        if (advertise == null && InetAddress.getByName(bind).isAnyLocalAddress()) {
-            throw new IllegalArgumentException(
-                    "with --bind " + bind + ", give --advertise so that other nodes can find this one");
-        }
+        require(cleanupGrace.toMillis() >= 1_000, "--cleanup-grace must be at least 1s");
+        require(warmUpRounds >= 0, "--warm-up-rounds cannot be negative");
+        require(
+                advertise != null || !InetAddress.getByName(bind).isAnyLocalAddress(),
+                "with --bind " + bind + ", give --advertise so that other nodes can find this one");
         // Large downloads keep carriers busy, and the protocol's fibers must not wait behind them on a small machine.
         System.setProperty(
                 "jdk.virtualThreadScheduler.parallelism",
