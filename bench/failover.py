@@ -48,6 +48,7 @@ class Cluster:
             *("up", "--dir", self.directory, "--port", self.options.port, "--nodes", 3),
             *("--security", self.security, "--processors", 2, "--heap", "2g"),
             f"--java-opts={self.options.java_opts}",
+            *(f"--node-arg={argument}" for argument in self.options.node_arg),
         )
 
     def down(self):
@@ -225,6 +226,7 @@ def main():
     parser.add_argument("--step", type=int, default=5, help="seconds in a printed line")
     parser.add_argument("--rest", type=int, default=0, help="seconds between restarts")
     parser.add_argument("--java-opts", default="", help="for the nodes")
+    parser.add_argument("--node-arg", action="append", default=[])
     options = parser.parse_args()
     cluster = Cluster(options)
     cluster.prepare()

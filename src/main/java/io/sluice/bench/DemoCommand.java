@@ -47,6 +47,7 @@ public final class DemoCommand implements Callable<Integer> {
                     "--nodes=" + NODES,
                     "--port=" + ports.first(),
                     "--heap=512m",
+                    "--node-arg=--slow-start=6s",
                     "--java-opts=-XX:TieredStopAtLevel=1 -XX:-UseZGC -XX:+UseSerialGC -Xmn128m")));
             passed = run(cluster, directory);
             return passed ? 0 : 1;

@@ -107,6 +107,7 @@ public final class CheckCommand implements Callable<Integer> {
                         "--java-opts=-XX:TieredStopAtLevel=1",
                         "--node-arg=--cleanup-grace=" + grace.toMillis() + "ms",
                         "--node-arg=--replace-after=15s",
+                        "--node-arg=--slow-start=10s",
                         "--store-arg=--seed=" + load.seed),
                 kinds.contains(FaultKind.CLOCK_JUMP));
         Load clients = new Load("check", history, rig.nodes(), load.shards);

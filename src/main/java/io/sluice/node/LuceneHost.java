@@ -23,9 +23,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gives replication its Lucene shards. */
 final class LuceneHost implements ShardHost {
+    private static final Logger LOG = LoggerFactory.getLogger(LuceneHost.class);
     private static final long DEFAULT_REFRESH_MILLIS = 1_000;
 
     private final ShardDisk disk;
@@ -73,7 +76,14 @@ final class LuceneHost implements ShardHost {
             throws IOException {
         // The log may use fields that are newer than the base's mapping.
         requireMapping(shard, Math.max(base == null ? 0 : base.mappingVersion(), Primaries.mappingVersion(records)));
-        return primaries.promote(shard, Objects.requireNonNull(opened.get(shard)), term, base, records, link);
+        long startNanos = System.nanoTime();
+        Primary primary =
+                primaries.promote(shard, Objects.requireNonNull(opened.get(shard)), term, base, records, link);
+        LOG.info(
+                "opened the primary of {} and replayed its log in {} ms",
+                shard,
+                (System.nanoTime() - startNanos) / 1_000_000);
+        return primary;
     }
 
     @Override

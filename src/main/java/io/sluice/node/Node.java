@@ -89,7 +89,14 @@ final class Node {
         S3Settings store = options.store.toSettings(options.name, security);
         SlowStart slowStart =
                 new SlowStart(options.slowStart, Runtime.getRuntime().availableProcessors());
-        WarmUp warmUp = new WarmUp(disk.scratch(), options.warmUpRounds, slowStart, security, store.usesTls());
+        WarmUp warmUp = new WarmUp(
+                new WarmUp.Plan(
+                        disk.scratch(),
+                        options.warmUpRounds,
+                        security != null || store.usesTls(),
+                        !disk.stored().isEmpty()),
+                slowStart,
+                security);
 
         BlobStore urgent = new S3BlobStore(store);
         requireAccess(urgent);

@@ -7,13 +7,14 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Paces a node's rehearsal, on a thread of its own. A failure is only logged: a node with a full disk must still serve. */
 public final class WarmUp {
-    /** After these, every class is loaded. A node waits for no more, since it should be serving within seconds. */
+    /** After these, every class is loaded. A new node waits for no more before it listens. */
     static final int OPENING_ROUNDS = 2;
 
     private static final int OPENING_SEARCHES = 60;
@@ -24,6 +25,7 @@ public final class WarmUp {
     /** A node that may have other work rests this many times as long as a round took. */
     private static final int REST_FACTOR = 10;
 
+    private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(30);
     private static final Duration NAP = Duration.ofMillis(50);
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -31,14 +33,25 @@ public final class WarmUp {
     private final SlowStart slowStart;
     private final @Nullable Security security;
 
-    /** @param folder for the rehearsal alone */
-    public WarmUp(Path folder, int rounds, SlowStart slowStart, @Nullable Security security, boolean storeUsesTls) {
+    /**
+     * What to rehearse, and when.
+     *
+     * @param folder for the rehearsal alone
+     * @param catchUpFirst whether the node has copies that could be serving within seconds. Then nothing waits for a rehearsal
+     */
+    public record Plan(Path folder, int rounds, boolean usesTls, boolean catchUpFirst) {}
+
+    public WarmUp(Plan plan, SlowStart slowStart, @Nullable Security security) {
         this.slowStart = slowStart;
         this.security = security;
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
-                if (security != null || storeUsesTls) Ciphers.exercise();
-                rehearse(folder, rounds);
+                if (plan.usesTls()) Ciphers.exercise();
+                if (plan.catchUpFirst()) {
+                    opened.complete(true);
+                    rest(CATCH_UP_PATIENCE.toNanos(), () -> slowStart.mayRehearse() || slowStart.warmth() > 0);
+                }
+                rehearse(plan.folder(), plan.rounds());
             } catch (IOException | GeneralSecurityException | InterruptedException | RuntimeException e) {
                 LOG.warn("could not warm up: {}", Failures.unwrap(e).toString());
             } finally {
@@ -69,15 +82,15 @@ public final class WarmUp {
                 } else {
                     long startNanos = System.nanoTime();
                     rehearsal.write();
-                    rest(REST_FACTOR * (System.nanoTime() - startNanos));
+                    rest(REST_FACTOR * (System.nanoTime() - startNanos), slowStart::mayRehearse);
                 }
             }
         }
         LOG.info("rehearsed {} rounds, {} of them before taking searches", rounds, roundsOverWire);
     }
 
-    private void rest(long nanos) throws InterruptedException {
+    private static void rest(long nanos, BooleanSupplier over) throws InterruptedException {
         long endNanos = System.nanoTime() + nanos;
-        while (endNanos - System.nanoTime() > 0 && !slowStart.mayRehearse()) Thread.sleep(NAP);
+        while (endNanos - System.nanoTime() > 0 && !over.getAsBoolean()) Thread.sleep(NAP);
     }
 }

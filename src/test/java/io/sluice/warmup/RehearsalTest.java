@@ -72,9 +72,27 @@ final class RehearsalTest {
     @Timeout(60)
     void aFolderThatCannotBeMadeHoldsNoNodeUp() throws IOException {
         Path file = Files.writeString(root.resolve("file"), "not a folder");
-        new WarmUp(file.resolve("scratch"), WarmUp.OPENING_ROUNDS, new SlowStart(Duration.ZERO, 1), null, false)
+        new WarmUp(
+                        new WarmUp.Plan(file.resolve("scratch"), WarmUp.OPENING_ROUNDS, false, false),
+                        new SlowStart(Duration.ZERO, 1),
+                        null)
                 .awaitOpeningRounds();
         assertThat(file).hasContent("not a folder");
+    }
+
+    @Test
+    @Timeout(120)
+    void aReturningNodeRehearsesOnceItHasCaughtUpAndThenAsksForSearches() throws InterruptedException {
+        Path folder = root.resolve("scratch");
+        SlowStart slowStart = new SlowStart(Duration.ofMinutes(1), 2);
+        new WarmUp(new WarmUp.Plan(folder, 3, false, true), slowStart, null).awaitOpeningRounds();
+        assertThat(folder).doesNotExist();
+        // The slow start's clock stands still, so only the rehearsal's end can move it on.
+        while (slowStart.warmth() == 0) {
+            slowStart.observe(SlowStart.Copies.ALL_KEEP_UP, false, 0, 0);
+            Thread.sleep(20);
+        }
+        assertThat(root).isEmptyDirectory();
     }
 
     private static int count(Stage stage) {
