@@ -3,6 +3,7 @@ package io.sluice.node;
 import static io.sluice.common.Arguments.require;
 
 import io.sluice.blob.s3.S3Options;
+import io.sluice.common.LowPriority;
 import io.sluice.security.SecurityOption;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -95,6 +96,7 @@ public final class NodeCommand implements Callable<Integer> {
         System.setProperty(
                 "jdk.virtualThreadScheduler.parallelism",
                 String.valueOf(Runtime.getRuntime().availableProcessors() + 16));
+        LowPriority.forOptimizingCompiler();
         Node node = new Node(this);
         Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
         Thread.currentThread().join();

@@ -1,6 +1,7 @@
 package io.sluice.search.serve;
 
 import io.sluice.common.Admission;
+import io.sluice.common.LowPriority;
 import io.sluice.common.SluiceException;
 import io.sluice.search.lucene.Pulse;
 import java.io.IOException;
