@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestsPerSecond its store requests over the last few seconds
  * @param requestShare the store requests a second that the controller lets it use
  * @param warmth the percentage of its copies for which it wants searches. It rises from 0 to {@link #WARM} after a start
+ * @param overloaded whether its searches have been queueing for seconds
  */
 public record NodeStatus(
         long storeFailingMillis,
@@ -23,7 +24,8 @@ public record NodeStatus(
         List<ShardId> storedShards,
         List<CopyStatus> copies,
         List<PrimaryStatus> primaries,
-        int warmth) {
+        int warmth,
+        boolean overloaded) {
     public static final int WARM = 100;
 
     /**

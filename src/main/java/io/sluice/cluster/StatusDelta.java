@@ -17,7 +17,7 @@ import java.util.function.Function;
 /** Writes a {@link NodeStatus} as its difference from an earlier one, and reads it back. */
 public final class StatusDelta {
     /** The difference from this is the whole status. */
-    public static final NodeStatus NOTHING = new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), 0);
+    public static final NodeStatus NOTHING = new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), 0, false);
 
     private StatusDelta() {}
 
@@ -39,7 +39,8 @@ public final class StatusDelta {
                                 termOnly(it.published()),
                                 Math.min(1, it.mergesInFlight())))
                         .toList(),
-                status.warmth());
+                status.warmth(),
+                status.overloaded());
     }
 
     public static void write(NodeStatus base, NodeStatus status, Encoder out) {
@@ -49,7 +50,7 @@ public final class StatusDelta {
         writeChanges(base.storedShards(), status.storedShards(), id -> id, ShardId::writeTo, out);
         writeChanges(base.copies(), status.copies(), CopyStatus::shard, StatusDelta::write, out);
         writeChanges(base.primaries(), status.primaries(), PrimaryStatus::shard, StatusDelta::write, out);
-        out.number(status.warmth());
+        out.number(status.warmth()).flag(status.overloaded());
     }
 
     public static NodeStatus read(NodeStatus base, Decoder in) {
@@ -62,7 +63,8 @@ public final class StatusDelta {
                 readChanges(base.storedShards(), id -> id, ShardId::readFrom, in),
                 readChanges(base.copies(), CopyStatus::shard, StatusDelta::readCopy, in),
                 readChanges(base.primaries(), PrimaryStatus::shard, StatusDelta::readPrimary, in),
-                (int) in.number());
+                (int) in.number(),
+                in.flag());
     }
 
     public static <T> Map<ShardId, T> byShard(List<T> values, Function<T, ShardId> shardOf) {

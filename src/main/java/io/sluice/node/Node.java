@@ -133,19 +133,21 @@ final class Node {
                 NodeContext.PACK_BYTES,
                 status::onChange);
         replication = new Replication(context);
-        List<Route> routes = routes(schemas);
+        LocalCopies copies = new ServedCopies(fibers, replication);
+        SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters);
+        List<Route> routes = routes(schemas, copies, searches);
 
         warmUp.awaitOpeningRounds();
         Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
         fibers.run(replication::start).join();
         fibers.start(storedCatalog::keepFresh);
-        fibers.start(
-                () -> status.keepCurrent(replication, new Warmth(fibers, cluster, slowStart), cluster::statusChanged));
+        fibers.start(() -> status.keepCurrent(
+                replication, new Warmth(fibers, cluster, slowStart), searches::delayNanos, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
         NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);
         fibers.start(() -> chores.tendMetrics(metrics));
-        Readiness readiness = new Readiness(fibers, cluster, catalog, new ServedCopies(fibers, replication));
+        Readiness readiness = new Readiness(fibers, cluster, catalog, copies);
         server = RestServer.start(
                 vertx,
                 new RestServer.Options(options.bind, options.port, security),
@@ -195,8 +197,7 @@ final class Node {
         return opened;
     }
 
-    private List<Route> routes(Schemas schemas) {
-        LocalCopies copies = new ServedCopies(fibers, replication);
+    private List<Route> routes(Schemas schemas, LocalCopies copies, SearchService searches) {
         WriteRouter writes = new WriteRouter(catalog, cluster, transport);
         FunctionCounter.builder("sluice.write.rejected.items", writes, WriteRouter::rejectedItems)
                 .register(meters);
@@ -209,7 +210,6 @@ final class Node {
         AdminEndpoints admin =
                 new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
         DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, admin.indexCreator(), schemas);
-        SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters);
         return Stream.of(
                         admin.routes(),
                         documents.routes(),

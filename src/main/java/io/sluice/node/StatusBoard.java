@@ -9,6 +9,7 @@ import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Keeps this node's status ready for the controller, which asks from threads that must not wait. */
 final class StatusBoard {
@@ -35,8 +36,8 @@ final class StatusBoard {
         this.bucket = bucket;
         this.changed = new Signal(fibers);
         this.disk = DiskState.of(shardDisk);
-        this.current =
-                new NodeStatus(0, disk.freeBytes(), disk.totalBytes(), 0, 0, disk.shards(), List.of(), List.of(), 0);
+        this.current = new NodeStatus(
+                0, disk.freeBytes(), disk.totalBytes(), 0, 0, disk.shards(), List.of(), List.of(), 0, false);
     }
 
     NodeStatus current() {
@@ -53,7 +54,8 @@ final class StatusBoard {
         disk = DiskState.of(shardDisk);
     }
 
-    void keepCurrent(Replication replication, Warmth warmth, Runnable tellController) {
+    void keepCurrent(Replication replication, Warmth warmth, LongSupplier searchDelayNanos, Runnable tellController) {
+        Overload overload = new Overload();
         while (true) {
             changed.await(UPDATE_EVERY_MILLIS);
             boolean tell = urgent;
@@ -70,7 +72,8 @@ final class StatusBoard {
                     now.shards(),
                     copies,
                     replication.primaries(),
-                    warmth.given(copies));
+                    warmth.given(copies),
+                    overload.given(searchDelayNanos.getAsLong(), fibers.millis()));
             if (tell) tellController.run();
             fibers.sleep(MIN_GAP_MILLIS);
         }

@@ -110,6 +110,11 @@ public final class SearchService implements AutoCloseable {
         return lanes.cheap().admits();
     }
 
+    /** How long the oldest queued search has waited. */
+    public long delayNanos() {
+        return lanes.cheap().delayNanos();
+    }
+
     public SearchBodies bodies() {
         return bodies;
     }

@@ -65,6 +65,7 @@ class StatusDeltaTest {
                 ids.stream()
                         .map(id -> new PrimaryStatus(id, PrimaryState.ACTIVE, 3, at, 2))
                         .toList(),
-                40);
+                40,
+                true);
     }
 }

@@ -38,6 +38,7 @@ final class FakeReplication {
     boolean primariesFail;
     boolean stalled;
     boolean slow;
+    boolean overloaded;
     /** Its copies keep their checkpoint, but get no newer one. */
     boolean heldBack;
 
@@ -79,7 +80,16 @@ final class FakeReplication {
                 copies.add(follow(shard));
             }
             return new NodeStatus(
-                    storeFailingMillis, freeDiskBytes, 1L << 50, 0, 0, List.copyOf(disk), copies, primaries, warmth);
+                    storeFailingMillis,
+                    freeDiskBytes,
+                    1L << 50,
+                    0,
+                    0,
+                    List.copyOf(disk),
+                    copies,
+                    primaries,
+                    warmth,
+                    overloaded);
         }
     }
 

@@ -92,7 +92,8 @@ final class SizedNode implements ShardHost {
                 List.copyOf(disk.keySet()),
                 replication.copies(),
                 replication.primaries(),
-                NodeStatus.WARM);
+                NodeStatus.WARM,
+                false);
     }
 
     @Override

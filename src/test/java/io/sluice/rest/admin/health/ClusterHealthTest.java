@@ -92,7 +92,8 @@ class ClusterHealthTest {
                 List.of(),
                 replica(serving).copies(),
                 List.of(new PrimaryStatus(SHARD, state, 1, APPLIED, 0)),
-                NodeStatus.WARM);
+                NodeStatus.WARM,
+                false);
     }
 
     private static NodeStatus replica(boolean serving) {
@@ -105,6 +106,7 @@ class ClusterHealthTest {
                 List.of(),
                 List.of(new CopyStatus(SHARD, APPLIED, APPLIED, serving, 0, 0, 0, 0, 0, null)),
                 List.of(),
-                NodeStatus.WARM);
+                NodeStatus.WARM,
+                false);
     }
 }
