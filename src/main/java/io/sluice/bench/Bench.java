@@ -58,6 +58,7 @@ final class Bench implements AutoCloseable {
     private final Audit audit;
     private final List<Loop> searchLoops = new ArrayList<>();
     private final AtomicLong markerNumbers;
+    private final Loop adminLoop;
     private final long refreshing;
     private int streams;
 
@@ -98,7 +99,8 @@ final class Bench implements AutoCloseable {
         boolean first = options.part().index() == 0;
         Client stores = new Client(vertx, first ? target.stores() : List.of(), target.storeAccess());
         this.sampler = new ServerSampler(stores, first ? admin : null, first ? target.servers.cluster() : null);
-        this.refreshing = Loop.open(vertx, admin).every(Duration.ofSeconds(1), topology::refresh);
+        this.adminLoop = Loop.open(vertx, admin);
+        this.refreshing = adminLoop.every(Duration.ofSeconds(1), topology::refresh);
     }
 
     /** Loads the index unless it is reused, then ages it. */
@@ -164,7 +166,7 @@ final class Bench implements AutoCloseable {
 
     @Override
     public void close() {
-        vertx.cancelTimer(refreshing);
+        adminLoop.run(() -> vertx.cancelTimer(refreshing));
         vertx.close().await();
     }
 

@@ -29,7 +29,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Map<Integer, CompletableFuture<byte[]>> running = new HashMap<>();
     private @Nullable String caller;
     private boolean framed;
-    private long pulsedAtNanos = System.nanoTime();
+    private long readAtNanos = System.nanoTime();
+    private long sentAtNanos = System.nanoTime();
 
     InboundConnection(String localNode, Channel channel, Handlers handlers) {
         this.localNode = localNode;
@@ -54,19 +55,21 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             CompletableFuture<byte[]> work = running.remove(frame.call());
             if (work != null) work.cancel(false);
         } else if (frame.type() == Frame.Type.PULSE) {
-            pulse();
+            send(frame);
         }
     }
 
     /**
-     * Part of a frame earns a pulse, so that a slow upload does not look like a dead connection. A whole request does not: its
-     * reply is usually quick, and a caller that waits long asks for one.
+     * Bytes that keep coming earn a pulse, since the caller's request for one may wait behind a slow upload. A lone request does
+     * not: its reply is usually quick, and a caller that waits long asks.
      */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         long now = System.nanoTime();
-        if (caller != null && !framed && now - pulsedAtNanos >= PULSE_EVERY_NANOS) pulse();
+        boolean uploading = !framed || now - readAtNanos < PULSE_EVERY_NANOS;
+        if (caller != null && uploading && now - sentAtNanos >= PULSE_EVERY_NANOS) send(Frame.of(Frame.Type.PULSE, 0));
         framed = false;
+        readAtNanos = now;
     }
 
     /** A caller that does not read its replies gets no more work done. */
@@ -88,9 +91,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         context.close();
     }
 
-    private void pulse() {
-        pulsedAtNanos = System.nanoTime();
-        Frame.of(Frame.Type.PULSE, 0).sendOn(channel);
+    private void send(Frame frame) {
+        sentAtNanos = System.nanoTime();
+        frame.sendOn(channel);
     }
 
     private void greet(Frame hello) {
@@ -120,7 +123,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         running.put(call, work);
         work.whenComplete((reply, failure) -> EventLoops.run(channel.eventLoop(), () -> {
             if (running.remove(call) != null)
-                answer(call, action, reply, failure).sendOn(channel);
+                send(answer(call, action, reply, failure));
         }));
     }
 

@@ -57,11 +57,12 @@ class SpreadSearchTest {
     @Test
     void aCallThatTheOthersLeaveBehindIsRepeatedElsewhere() {
         RigNode stuck = rig.node("c1");
+        stuck.received.clear();
         stuck.gate = action -> action.name().equals("search/query")
                 ? new CompletableFuture<>()
                 : CompletableFuture.completedFuture(null);
         try {
-            for (int i = 0; i < 12; i++) {
+            for (int i = 0; i < 12 && !stuck.received.contains("search/query"); i++) {
                 JsonNode answer = rig.node("p").search("checkpoints=true", "{'size':" + i + "}");
                 assertThat(answer.findValuesAsText("node")).hasSize(SHARDS).doesNotContain("c1");
             }

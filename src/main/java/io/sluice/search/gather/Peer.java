@@ -126,6 +126,7 @@ final class Peer {
     synchronized void refused(ShardId shard, long now) {
         refusedAt.values().removeIf(then -> now - then > REFUSAL_MEMORY_NANOS);
         refusedAt.put(shard, now);
+        straggledAt = now;
     }
 
     synchronized boolean refusedLately(ShardId shard, long now) {
