@@ -122,8 +122,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         CompletableFuture<byte[]> work = handlers.run(action, from, request);
         running.put(call, work);
         work.whenComplete((reply, failure) -> EventLoops.run(channel.eventLoop(), () -> {
-            if (running.remove(call) != null)
-                send(answer(call, action, reply, failure));
+            if (running.remove(call) != null) send(answer(call, action, reply, failure));
         }));
     }
 
