@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import io.sluice.common.LowPriority;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -60,6 +61,7 @@ public final class MergeLanes {
         private void start() {
             holdsSlot.set(true);
             threads.execute(() -> {
+                LowPriority.forThisThread();
                 try {
                     merge.run();
                 } finally {
