@@ -1,6 +1,12 @@
 package io.sluice.index.writer;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.index.FilterMergePolicy;
 import org.apache.lucene.index.MergeTrigger;
@@ -11,12 +17,20 @@ import org.apache.lucene.util.InfoStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lucene's tiered policy, except that deletes in a segment below the floor cause no merge. Such a segment is merged
- * soon for its size, and a small shard that is updated often would otherwise be rewritten whole every few seconds.
+ * Lucene's tiered policy, with two changes for a shard whose every new segment is shipped.
+ *
+ * <p>Deletes in a segment below the floor cause no merge. Such a segment is merged soon for its size, and a small shard
+ * that is updated often would otherwise be rewritten whole every few seconds.
+ *
+ * <p>A merge of a few megabytes is cut down to its smallest segments. Its result would be too small to be worth requests
+ * of its own, and large enough to delay the refresh that carried it. The others wait until they add up to more.
  */
 final class ShardMergePolicy extends FilterMergePolicy {
     /** A high floor folds one-second flushes away early: each segment costs searches more than merging it does. */
     private static final int FLOOR_MB = 16;
+
+    private static final long LIGHT_BYTES = 2 << 20;
+    private static final long WORTH_A_REQUEST_BYTES = 6 << 20;
 
     ShardMergePolicy(long maxSegmentBytes) {
         super(new TieredMergePolicy()
@@ -29,7 +43,25 @@ final class ShardMergePolicy extends FilterMergePolicy {
     @Override
     public @Nullable MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos segments, MergeContext context)
             throws IOException {
-        return super.findMerges(trigger, segments, new WithoutSmallDeletes(context));
+        MergeSpecification planned = super.findMerges(trigger, segments, new WithoutSmallDeletes(context));
+        if (planned == null) return null;
+        MergeSpecification kept = new MergeSpecification();
+        for (OneMerge merge : planned.merges) kept.add(lightened(merge));
+        return kept;
+    }
+
+    private static OneMerge lightened(OneMerge merge) throws IOException {
+        Map<SegmentCommitInfo, Long> sizes = new HashMap<>();
+        for (SegmentCommitInfo segment : merge.segments) sizes.put(segment, segment.sizeInBytes());
+        List<SegmentCommitInfo> kept = new ArrayList<>(merge.segments);
+        long bytes = sizes.values().stream().mapToLong(Long::longValue).sum();
+        if (bytes >= WORTH_A_REQUEST_BYTES) return merge;
+        while (bytes > LIGHT_BYTES) {
+            SegmentCommitInfo largest = Collections.max(kept, Comparator.comparing(sizes::get));
+            kept.remove(largest);
+            bytes -= largest.sizeInBytes();
+        }
+        return kept.size() < 2 ? merge : new OneMerge(kept);
     }
 
     private record WithoutSmallDeletes(MergeContext real) implements MergeContext {

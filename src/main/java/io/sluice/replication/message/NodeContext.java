@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What every part of replication needs from its node.
  *
  * @param cleanupGraceMillis how long an object stays after its last use. Other cleanup periods are multiples of it.
- * @param packBytes how large a pack grows when requests are plentiful. A merged segment rides in one up to half of that
+ * @param packBytes the largest merged segment that rides in a pack, which also sets how large a pack may grow
  * @param statusChanged asks for the node's status to be sent to the controller soon
  */
 public record NodeContext(

@@ -57,12 +57,9 @@ final class MergesAhead {
         this.wanted = wanted;
     }
 
-    /**
-     * A small merge rides in a pack, where it costs no request of its own but delays that refresh by its way up and down. Any
-     * thread may call it.
-     */
+    /** A small merge rides in a pack, where it costs no request of its own. Any thread may call it. */
     boolean isSmall(List<IndexFile> segment) {
-        return IndexFile.totalLength(segment) <= node.packBytes() / 2;
+        return IndexFile.totalLength(segment) <= node.packBytes();
     }
 
     /** Returns when the segment may enter a snapshot. */
