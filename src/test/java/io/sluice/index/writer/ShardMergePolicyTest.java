@@ -28,8 +28,8 @@ final class ShardMergePolicyTest {
                 .setMergePolicy(new ShardMergePolicy(5_000L * MB))
                 .setMergeScheduler(new SerialMergeScheduler())
                 .setMaxFullFlushMergeWaitMillis(0)
-                .setMergedSegmentWarmer(
-                        reader -> merged.add(((SegmentReader) reader).getSegmentInfo().sizeInBytes()));
+                .setMergedSegmentWarmer(reader ->
+                        merged.add(((SegmentReader) reader).getSegmentInfo().sizeInBytes()));
         Random random = new Random(1);
         try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
             for (long written = 0; written < 24 * MB; written += flushBytes) {
