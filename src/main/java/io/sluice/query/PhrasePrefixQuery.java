@@ -15,6 +15,7 @@ import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
@@ -47,6 +48,8 @@ final class PhrasePrefixQuery extends Query {
         switch (query) {
             case MultiPhraseQuery multi -> phrase = new MultiPhraseQuery.Builder(multi);
             case TermQuery term -> phrase.add(term.getTerm());
+            // The word that is being typed is a prefix, and never fuzzy.
+            case FuzzyQuery fuzzy -> phrase.add(fuzzy.getTerm());
             case SynonymQuery synonyms -> phrase.add(synonyms.getTerms().toArray(Term[]::new));
             case PhraseQuery plain -> {
                 Term[] terms = plain.getTerms();

@@ -133,6 +133,8 @@ public final class Comparison {
 
     private Reply compare(String method, String path, Object body) throws Exception {
         Reply ours = send(sluice, method, path, body);
+        // OpenSearch 3.5 would make the empty buckets until its heap was full.
+        if (ours.body().at("/error/type").asText().equals("too_many_buckets_exception")) return ours;
         judge(method, path, body, ours, send(openSearch, method, path, body));
         return ours;
     }

@@ -67,6 +67,7 @@ class QueryCompilerTest {
             {'simple_query_string': {'query': 'blu.*', 'analyze_wildcard': true, 'fields': ['title']}} ; d1
             {'match_bool_prefix': {'title': {'query': 'boot blu.', 'analyzer': 'wide'}}}    ; d0 d1 d2
             {'query_string': {'query': 'red shoe', 'fields': ['title'], 'type': 'phrase', 'phrase_slop': 1}} ; d0
+            {'match_bool_prefix': {'body': {'query': 'boot', 'analyzer': 'wide', 'fuzziness': 2}}} ;
             {'query_string': {'query': 'RED AND stock:>2 -brand:n*'}}                       ; d2
             """)
     void matches(String query, String ids) throws IOException {

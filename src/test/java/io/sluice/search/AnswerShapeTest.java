@@ -59,6 +59,7 @@ class AnswerShapeTest {
             {'date_histogram':{'field':'listed','calendar_interval':'month','format':'yyyy-MM','extended_bounds':{'min':'2025-12'},'hard_bounds':{'max':'2026-03'}}} | {'date_histogram#a':{'buckets':[{'key_as_string':'2025-12','key':1764547200000,'doc_count':0},{'key_as_string':'2026-01','key':1767225600000,'doc_count':1}]}}
             {'filters':{'other_bucket':true,'filters':{'red':{'match':{'title':'red'}}}}} | {'filters#a':{'buckets':{'red':{'doc_count':2},'_other_':{'doc_count':2}}}}
             {'missing':{'field':'listed'},'meta':{'x':1}} | {'missing#a':{'meta':{'x':1},'doc_count':2}}
+            {'sum':{'field':'cost','format':'0.00'}} | {'sum#a':{'value':0.0,'value_as_string':'0.00'}}
             {'min':{'field':'listed','format':'yyyy-MM'}} | {'min#a':{'value':1.7672256E12,'value_as_string':'2026-01'}}
             {'terms':{'field':'_index'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'items','doc_count':4}]}}
             {'terms':{'field':'brand'},'aggs':{'m':{'min':{'field':'absent'}}}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'acme','doc_count':2,'min#m':{'value':null}},{'key':'bolt','doc_count':1,'min#m':{'value':null}}]}}

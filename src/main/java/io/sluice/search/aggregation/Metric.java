@@ -132,7 +132,7 @@ final class Metric implements Aggregation {
         private void render(String key, String name, ValueFormat format, Output output) throws IOException {
             if (count == 0 && !name.equals("sum")) output.json.writeNullField(key);
             else output.json.writeNumberField(key, value(name));
-            if (count > 0) output.asString(key, format, value(name));
+            if (count > 0 || type.equals("sum")) output.asString(key, format, value(name));
         }
     }
 }
