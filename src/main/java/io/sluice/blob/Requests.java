@@ -38,7 +38,7 @@ public final class Requests {
 
     public @Nullable Blob get(String key) {
         try {
-            return sender.send(0, hedging, store -> store.get(key));
+            return sender.read(0, hedging, store -> store.get(key));
         } catch (BlobException e) {
             if (e.kind() == BlobException.Kind.NOT_FOUND) return null;
             throw e;
@@ -47,7 +47,7 @@ public final class Requests {
 
     /** Reads a range into the heap. */
     public byte[] read(String key, long offset, int length) {
-        return sender.send(length, hedging, store -> {
+        return sender.read(length, hedging, store -> {
             ByteBuffer buffer = ByteBuffer.allocate(length);
             return store.read(key, offset, length, buffer::put).thenApply(_ -> buffer.array());
         });
@@ -55,7 +55,7 @@ public final class Requests {
 
     /** Streams a range. Each try starts where the last one was cut. */
     public void read(String key, long end, Resumable target) {
-        sender.send(end - target.nextOffset(), null, store -> {
+        sender.read(end - target.nextOffset(), null, store -> {
             long from = target.nextOffset();
             AtomicLong cursor = new AtomicLong(from);
             BlobStore.Sink sink = (bytes, at, length) -> target.accept(cursor.getAndAdd(length), bytes, at, length);

@@ -31,6 +31,24 @@ record Sender(
 
     /** Throws a {@link BlobException} of kind NOT_FOUND, CONDITION_FAILED or LOCAL. */
     <T> T send(long bytes, @Nullable Hedging hedging, Function<BlobStore, CompletableFuture<T>> request) {
+        return send(bytes, hedging, request, () -> {});
+    }
+
+    /** As {@link #send}. An urgent read that runs out of time counts against this node's health until it ends. */
+    <T> T read(long bytes, @Nullable Hedging hedging, Function<BlobStore, CompletableFuture<T>> request) {
+        Object read = new Object();
+        try {
+            return send(bytes, hedging, request, () -> health.onReadOverdue(read));
+        } finally {
+            health.onReadEnded(read);
+        }
+    }
+
+    private <T> T send(
+            long bytes,
+            @Nullable Hedging hedging,
+            Function<BlobStore, CompletableFuture<T>> request,
+            Runnable onOverdue) {
         // Bulk transfers may take any time; the client ends those that stall.
         long patience =
                 priority == Priority.URGENT ? URGENT_PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI : Fibers.FOREVER;
@@ -39,6 +57,7 @@ record Sender(
             try {
                 CompletableFuture<T> answer = attempt(bytes, attempt == 1 ? hedging : null, patience, request);
                 if (answer != null) return fibers.await(answer);
+                onOverdue.run();
                 // A store that is merely slow must get the time to finish.
                 patience *= 2;
             } catch (BlobException e) {

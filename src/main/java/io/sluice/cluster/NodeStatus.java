@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node's replication side reports about itself.
  *
- * @param storeFailingMillis for how long its store requests have all failed or hung. A 503 SlowDown is not a failure.
+ * @param storeFailingMillis for how long its store requests have all failed or hung, or its reads have been overdue. A 503 SlowDown is not a failure.
  * @param storedShards shards with a folder on its disk, assigned or not
  * @param requestsPerSecond its store requests over the last few seconds
  * @param requestShare the store requests a second that the controller lets it use

@@ -3,7 +3,6 @@ package io.sluice.cluster.plan;
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import java.util.Comparator;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides each shard's next order: a failover, a repeat, or a hand-over toward its goal. */
@@ -12,6 +11,7 @@ final class PrimarySteps {
     private static final long REPORT_SETTLES_MILLIS = 500;
 
     private static final long RETRY_FAILED_MILLIS = 2_000;
+    private static final long TAKEOVER_PATIENCE_MILLIS = 5_000;
     private static final long RELEASE_WAIT_MILLIS = 10_000;
 
     private PrimarySteps() {}
@@ -22,17 +22,25 @@ final class PrimarySteps {
             order(shard, nowMillis < shard.retryAtMillis ? null : successor(shard), nowMillis);
         } else if (shard.isIn(PrimaryState.FAILED)) {
             if (nowMillis - shard.orderedAtMillis >= REPORT_SETTLES_MILLIS) replaceFailed(shard, primary, nowMillis);
-        } else if (primary.troubled
-                && Optional.ofNullable(successor(shard))
-                        .filter(NodeState::isFit)
-                        .isPresent()) {
+        } else if (primary.troubled && mayReplaceTroubled(shard, nowMillis)) {
+            if (shard.isIn(PrimaryState.TAKING_OVER)) shard.abandonedTakeovers++;
             order(shard, successor(shard), nowMillis);
         } else if (shard.isIn(PrimaryState.ACTIVE)) {
+            shard.abandonedTakeovers = 0;
             shard.releasing = null;
             handOverIfDue(shard, primary, nowMillis);
         } else {
             helpAlong(shard, primary, nowMillis);
         }
+    }
+
+    /** If every node is slow, one must be left to finish. So each takeover that is abandoned gives the next one longer. */
+    private static boolean mayReplaceTroubled(ShardState shard, long nowMillis) {
+        NodeState next = successor(shard);
+        long patienceMillis = shard.isIn(PrimaryState.TAKING_OVER)
+                ? TAKEOVER_PATIENCE_MILLIS * shard.abandonedTakeovers * shard.abandonedTakeovers
+                : 0;
+        return next != null && next.isFit() && nowMillis - shard.orderedAtMillis >= patienceMillis;
     }
 
     private static void replaceFailed(ShardState shard, NodeState failed, long nowMillis) {

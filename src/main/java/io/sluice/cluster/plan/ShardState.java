@@ -37,6 +37,8 @@ final class ShardState {
     long replacesTerm;
     boolean handOver;
     long orderedAtMillis;
+    /** How many troubled nodes have been relieved of its takeover since it was last active. */
+    int abandonedTakeovers;
     /** No order is given before this, after a failure with nobody else to turn to. */
     long retryAtMillis = Long.MIN_VALUE;
     /** The old primary, until the new one is active after a hand-over. */

@@ -1,5 +1,6 @@
 package io.sluice.cluster.plan;
 
+import io.sluice.cluster.NodeStatus.PrimaryState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ final class Troubles {
     private static final long STORE_RECOVERY_MILLIS = 2_000;
 
     private static final long STORE_PENALTY_MILLIS = 5_000;
+    /** A node that gives up a takeover stops reading, and looks well. */
+    private static final long TAKEOVER_PENALTY_MILLIS = 60_000;
     /** Long, because nobody calls a node that has lost its primaries, so the complaints stop while the fault lasts. */
     private static final long PEER_PENALTY_MILLIS = 30_000;
     /** Complaints about a node outlive its return by this much. */
@@ -61,9 +64,11 @@ final class Troubles {
     /** Sets {@link NodeState#troubled}, and returns the nodes for which it changed. */
     List<NodeState> judge(Collection<NodeState> everyNode, long nowMillis) {
         if (!cutFromStore.isEmpty() && othersReachStore(everyNode, nowMillis)) {
-            cutFromStore.forEach(node -> troubledUntilMillis.merge(node, nowMillis + STORE_PENALTY_MILLIS, Math::max));
+            cutFromStore.forEach(
+                    node -> troubledUntilMillis.merge(node, nowMillis + storePenaltyMillis(node), Math::max));
         }
-        blamedByPeers(nowMillis).forEach(node -> troubledUntilMillis.put(node, nowMillis + PEER_PENALTY_MILLIS));
+        blamedByPeers(nowMillis)
+                .forEach(node -> troubledUntilMillis.merge(node, nowMillis + PEER_PENALTY_MILLIS, Math::max));
         List<NodeState> changed = new ArrayList<>();
         troubledUntilMillis.forEach((node, until) -> {
             boolean troubled = until > nowMillis;
@@ -72,6 +77,12 @@ final class Troubles {
         });
         troubledUntilMillis.values().removeIf(until -> until <= nowMillis);
         return changed;
+    }
+
+    private static long storePenaltyMillis(NodeState node) {
+        boolean takingOver =
+                node.status.primaries().stream().anyMatch(primary -> primary.state() == PrimaryState.TAKING_OVER);
+        return takingOver ? TAKEOVER_PENALTY_MILLIS : STORE_PENALTY_MILLIS;
     }
 
     /** Only a node with copies is sure to be trying. */

@@ -7,6 +7,7 @@ import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Assignment;
 import io.sluice.common.ShardId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -124,6 +125,24 @@ class FailoverTest {
         cluster.settle().assertHealthy();
         assertThat(cluster.primariesOn(writer)).isEmpty();
         assertThat(cluster.writers()).hasSize(3);
+    }
+
+    @Test
+    void whenEverySuccessorIsSlowEachGetsLongerThanTheLast() {
+        cluster.change(writer, node -> node.storeFailingMillis = 3_100);
+        List<String> tried = new ArrayList<>();
+        cluster.running.keySet().stream()
+                .filter(name -> !name.equals(writer))
+                .forEach(name -> cluster.change(name, node -> node.storeFailingMillis = 1));
+        for (int second = 0; second < 60; second++) {
+            cluster.run(Duration.ofSeconds(1));
+            String successor = order().primary();
+            if (!tried.isEmpty() && tried.getLast().equals(successor)) continue;
+            if (!tried.isEmpty()) cluster.change(tried.getLast(), node -> node.storeFailingMillis = 1);
+            tried.add(successor);
+            cluster.change(successor, node -> node.storeFailingMillis = 3_100);
+        }
+        assertThat(tried).as("after 0, 5 and 20 s").hasSize(4).doesNotHaveDuplicates();
     }
 
     @Test
