@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
-/** One node's way into the bucket. Urgent and bulk requests use separate clients, so they share no connections. */
+/** One node's way into the bucket. Urgent requests have a client of their own, so they share no connections with transfers. */
 public final class Bucket {
     /** Parts are large because requests are scarce, and S3 takes no more than 10,000 of them. */
     public static final long PART_BYTES = 64L << 20;

@@ -8,6 +8,9 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -27,6 +30,15 @@ public final class LowPriority {
 
     public static void forThisThread() {
         if (LINUX) lower(THIS_THREAD, NICER_BY);
+    }
+
+    /** A thread for each task. They yield even to those that have called {@link #forThisThread}. */
+    public static Executor backgroundThreads(String name) {
+        ThreadFactory factory = Thread.ofPlatform().daemon().name(name, 0).factory();
+        return Executors.newCachedThreadPool(work -> factory.newThread(() -> {
+            if (LINUX) lower(THIS_THREAD, 2 * NICER_BY);
+            work.run();
+        }));
     }
 
     /**

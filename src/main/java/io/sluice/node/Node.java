@@ -15,6 +15,7 @@ import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.control.ClusterNode;
 import io.sluice.cluster.control.ClusterSettings;
+import io.sluice.common.LowPriority;
 import io.sluice.common.ShardId;
 import io.sluice.common.Vertxes;
 import io.sluice.format.Keys;
@@ -101,9 +102,18 @@ final class Node {
         BlobStore urgent = new S3BlobStore(store);
         requireAccess(urgent);
         BlobStore bulk = new S3BlobStore(store);
+        // Moving merged segments takes a core for each few hundred MB/s, and no search or write waits for it.
+        BlobStore background = new S3BlobStore(store, LowPriority.backgroundThreads("transfer-"));
         Bucket bucket = new Bucket(
                 fibers,
-                priority -> new MeteredStore(priority == Priority.URGENT ? urgent : bulk, priority, meters),
+                priority -> new MeteredStore(
+                        switch (priority) {
+                            case URGENT -> urgent;
+                            case CATCH_UP, RECOVERY -> bulk;
+                            case MERGE, LARGE_MERGE, CLEANUP -> background;
+                        },
+                        priority,
+                        meters),
                 Bucket.PART_BYTES);
         BucketCatalog storedCatalog = fibers.supply(() -> openBucket(bucket)).join();
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.Abortable;
 
 /**
- * One request on its own virtual thread. It is given up when it stalls or only trickles, or when its future is
+ * One request on a thread of its own. It is given up when it stalls or only trickles, or when its future is
  * cancelled. Giving up closes the connection; an interrupt would also close any file channel that the caller's body or
  * sink was using.
  */
@@ -65,13 +66,14 @@ final class Call {
         this.deadlineNanos = System.nanoTime() + stallNanos;
     }
 
-    static <T> CompletableFuture<T> start(String description, Duration stallTimeout, Request<T> request) {
+    static <T> CompletableFuture<T> start(
+            Executor threads, String description, Duration stallTimeout, Request<T> request) {
         Call call = new Call(description, stallTimeout);
         CompletableFuture<T> result = new CompletableFuture<>();
         result.whenComplete((_, _) -> {
             if (result.isCancelled()) call.abandon();
         });
-        Thread.startVirtualThread(() -> {
+        threads.execute(() -> {
             try {
                 result.complete(call.run(request));
             } catch (Throwable e) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +39,18 @@ public final class S3BlobStore implements BlobStore, Closeable {
     private static final Duration COMPLETE_TIMEOUT = Duration.ofMinutes(2);
 
     private final String bucket;
+    private final Executor threads;
     private final Duration stallTimeout;
     private final SdkHttpClient http;
     private final List<S3Client> partitions;
 
     public S3BlobStore(S3Settings settings) {
+        this(settings, Thread::startVirtualThread);
+    }
+
+    /** Each request blocks one of the threads for as long as it takes, and none may wait for its thread. */
+    public S3BlobStore(S3Settings settings, Executor threads) {
+        this.threads = threads;
         bucket = settings.bucket();
         stallTimeout = settings.stallTimeout();
         http = SdkClients.http(settings);
@@ -51,7 +59,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<Blob> get(String key) {
-        return Call.start("GET " + key, stallTimeout, call -> {
+        return Call.start(threads, "GET " + key, stallTimeout, call -> {
             var reply =
                     holderOf(key).getObject(request -> request.bucket(bucket).key(key));
             return consume(reply, () -> {
@@ -93,6 +101,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
             case Condition.Matches(String etag) -> request.ifMatch(etag);
         }
         return Call.start(
+                threads,
                 "PUT " + key,
                 timeoutFor(body),
                 call -> holderOf(key)
@@ -115,7 +124,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<Page> list(String prefix, @Nullable String continuation) {
-        return Call.start("LIST " + prefix, stallTimeout.multipliedBy(2), _ -> {
+        return Call.start(threads, "LIST " + prefix, stallTimeout.multipliedBy(2), _ -> {
             var request =
                     ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).encodingType(EncodingType.URL);
             if (partitions.size() == 1) {
@@ -140,6 +149,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
     @Override
     public CompletableFuture<String> startUpload(String key) {
         return Call.start(
+                threads,
                 "start upload of " + key,
                 stallTimeout,
                 _ -> holderOf(key)
@@ -150,6 +160,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
     @Override
     public CompletableFuture<String> uploadPart(Upload upload, int partNumber, Body body) {
         return Call.start(
+                threads,
                 "PUT part " + partNumber + " of " + upload.key(),
                 timeoutFor(body),
                 call -> holderOf(upload.key())
@@ -193,6 +204,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
     @Override
     public CompletableFuture<List<Upload>> listUploads() {
         return Call.start(
+                threads,
                 "LIST uploads",
                 stallTimeout.multipliedBy(2),
                 _ -> partitions.stream()
@@ -251,8 +263,8 @@ public final class S3BlobStore implements BlobStore, Closeable {
     }
 
     @SuppressWarnings("NullAway") // Void has no other value.
-    private static CompletableFuture<Void> start(String description, Duration timeout, Action action) {
-        return Call.start(description, timeout, call -> {
+    private CompletableFuture<Void> start(String description, Duration timeout, Action action) {
+        return Call.start(threads, description, timeout, call -> {
             action.send(call);
             return null;
         });
