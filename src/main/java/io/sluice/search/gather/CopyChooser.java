@@ -61,11 +61,13 @@ public final class CopyChooser {
         if (assignment == null) return null;
         Preference preference = search.preference();
         long now = System.nanoTime();
+        PrimaryUse primaryUse = PrimaryUse.of(assignment, preference);
         Choice best = null;
         double bestCost = 0;
         for (String node : assignment.copies()) {
             boolean local = node.equals(cluster.localNode());
-            int tier = preference.tier(node, node.equals(assignment.primary()), local);
+            boolean primary = node.equals(assignment.primary());
+            int tier = preference.tier(node, primary && primaryUse == PrimaryUse.AS_PREFERRED, local);
             if (tier == Preference.EXCLUDED || target.tried(node)) continue;
             Peer peer = peers.get(node);
             boolean likely = local
@@ -73,7 +75,9 @@ public final class CopyChooser {
                     : looksWell(peer, shard, layout, assignment, now);
             if (!likely) tier += DOUBTFUL;
             if (best != null && tier > best.tier()) continue;
-            double cost = cost(peer, local, search, shardsOn.applyAsInt(peer), now);
+            double cost = primary && primaryUse == PrimaryUse.IN_RESERVE
+                    ? costInReserve(peer, search, now)
+                    : cost(peer, local, search, shardsOn.applyAsInt(peer), now);
             if (best == null || tier < best.tier() || cost < bestCost) {
                 best = new Choice(peer, tier);
                 bestCost = cost;
@@ -93,8 +97,9 @@ public final class CopyChooser {
         long now = System.nanoTime();
         Peer quickest = null;
         double leastWait = delayNanos / 2.0;
-        for (String node : assignment.copies()) {
-            if (node.equals(cluster.localNode()) || node.equals(assignment.primary()) || target.tried(node)) continue;
+        boolean replicasOnly = PrimaryUse.of(assignment, search.preference()) == PrimaryUse.AS_PREFERRED;
+        for (String node : replicasOnly ? assignment.replicas() : assignment.copies()) {
+            if (node.equals(cluster.localNode()) || target.tried(node)) continue;
             Peer peer = peers.get(node);
             double wait = peer.expectedNanos(now);
             if (wait < leastWait && looksWell(peer, target.shard(), layout, assignment, now)) {
@@ -134,6 +139,11 @@ public final class CopyChooser {
         return shardsGiven > 0
                 ? -1
                 : peer.cost(now) * ThreadLocalRandom.current().nextDouble(1, 1.5);
+    }
+
+    /** More than {@link #cost} gives for a replica that keeps up. */
+    private static double costInReserve(Peer peer, Search search, long now) {
+        return search.spread() ? 1 + 2 * peer.straggling(now) : BACKLOG_NANOS + peer.cost(now);
     }
 
     /** From 0 to 1, and the same on every gatherer, so that a popular search goes where its result and filters are cached. */

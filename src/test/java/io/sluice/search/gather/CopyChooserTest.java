@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The node {@code here} has a replica of the only shard, and so has {@code other}. */
@@ -53,12 +54,45 @@ class CopyChooserTest implements ClusterView, LocalCopies {
 
     @Test
     void itKeepsThemWhenTheOtherReplicasAreBehindToo() {
-        peers.get("other")
+        slow("other");
+        assertThat(chosen("", 40)).isEqualTo("here");
+    }
+
+    @Test
+    void thePrimaryRelievesAReplicaOnlyWhileAnotherIsMissing() {
+        slow("other");
+        assertThat(chosen("_local", 40)).isEqualTo("here");
+        place(List.of("here", "other", "gone"), List.of("gone"));
+        assertThat(chosen("_local", 5)).isEqualTo("here");
+        assertThat(chosen("_local", 40)).isEqualTo("primary");
+        assertThat(chosen("_replica", 40)).isEqualTo("here");
+    }
+
+    @Test
+    void withAReplicaMissingThePrimaryTakesOnlyWhatTheRestAreSlowWith() {
+        place(List.of("other", "gone"), List.of("gone"));
+        assertThat(chosen("", 0)).isEqualTo("other");
+        slow("other");
+        assertThat(chosen("", 0)).isEqualTo("primary");
+    }
+
+    @Test
+    void withMostReplicasMissingThePrimaryTakesAShare() {
+        place(List.of("other", "gone", "lost"), List.of("gone", "lost"));
+        assertThat(Stream.generate(() -> chosen("", 0)).limit(200).distinct())
+                .containsExactlyInAnyOrder("other", "primary");
+    }
+
+    private void place(List<String> replicas, List<String> loading) {
+        layout.shards().put(shard.id(), new Layout.Assignment("primary", 0, false, replicas, loading));
+    }
+
+    private void slow(String node) {
+        peers.get(node)
                 .measured(
                         30 * MILLI,
                         false,
                         System.nanoTime() + Duration.ofSeconds(5).toNanos());
-        assertThat(chosen("", 40)).isEqualTo("here");
     }
 
     @Override
