@@ -29,8 +29,11 @@ class ReadinessTest implements Clock, ClusterView {
         assertThat(readiness.isReady()).isFalse();
         place(List.of("self", "other"));
         assertThat(readiness.isReady()).isFalse();
-        serves = true;
         place(List.of("other"));
+        assertThat(readiness.isReady())
+                .as("its copy is started and does not serve")
+                .isFalse();
+        serves = true;
         assertThat(readiness.isReady()).isTrue();
     }
 

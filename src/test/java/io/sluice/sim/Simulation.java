@@ -9,8 +9,12 @@ import io.sluice.replication.takeover.Retirement;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,7 @@ final class Simulation {
     private final World world;
     private final SimBucket bucket = new SimBucket();
     private final List<SimNode> nodes = new ArrayList<>();
+    private final Map<ShardId, Long> deletedAt = new HashMap<>();
     private final List<ShardId> shards;
     private final Promises promises;
     private final SimController controller;
@@ -47,7 +52,8 @@ final class Simulation {
                 world.pick(List.of(8L, 60L, 1L << 20)),
                 world.pick(List.of(200L, 1L << 20)));
         for (int i = world.random().nextInt(2, 6); i > 0; i--)
-            nodes.add(new SimNode(world, "node" + i, settings, bucket, network, promises, this::isDeleted));
+            nodes.add(new SimNode(
+                    world, "node" + i, settings, bucket, network, promises, learnsOfDeletionsLate(seed * 7 + i)));
         controller = new SimController(world, nodes, shards);
         clients = new Clients(world, nodes, promises, world.pick(List.of(0.0, 0.05, 0.3)));
         nemesis = new Nemesis(world, nodes, network, controller);
@@ -74,6 +80,7 @@ final class Simulation {
         while (world.now() < FAULT_MILLIS) {
             clients.sendSome(load);
             if (world.chance(faultRate)) nemesis.strike();
+            controller.deleted().forEach(shard -> deletedAt.putIfAbsent(shard, world.now()));
             world.runFor(100);
         }
         nemesis.heal();
@@ -105,6 +112,13 @@ final class Simulation {
         return writes.size() == remainingShards().size()
                 && writes.stream().allMatch(write -> write.isDone() && !write.isCompletedExceptionally())
                 && remainingShards().stream().allMatch(this::isEverywhere);
+    }
+
+    /** A node refuses a deleted index only once its own catalog has the deletion, which may be never. */
+    private Predicate<ShardId> learnsOfDeletionsLate(long seed) {
+        long[] lags = {0, 50, 300, 2_000, 10_000, 1L << 40};
+        long lag = lags[new SplittableRandom(seed).nextInt(lags.length)];
+        return shard -> deletedAt.containsKey(shard) && world.now() >= deletedAt.get(shard) + lag;
     }
 
     private boolean isDeleted(ShardId shard) {

@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
 
 /** {@code _cluster/health}. */
 public final class HealthEndpoint {
-    private static final Pattern NODE_COUNT = Pattern.compile("(>=|<=|>|<|(?:ge|le|gt|lt)\\(|)(\\d{1,9})\\)?");
+    private static final Pattern COUNT_CONDITION = Pattern.compile("(>=|<=|>|<|(?:ge|le|gt|lt)\\(|)(\\d{1,9})\\)?");
     private static final List<String> LEVELS = List.of("cluster", "indices", "shards");
     private static final List<String> PRIORITIES = List.of("immediate", "urgent", "high", "normal", "low", "languid");
 
@@ -92,7 +92,7 @@ public final class HealthEndpoint {
     }
 
     private static IntPredicate nodeCount(String condition) {
-        Matcher parts = NODE_COUNT.matcher(condition);
+        Matcher parts = COUNT_CONDITION.matcher(condition);
         if (!parts.matches())
             throw SluiceException.illegalArgument(
                     "[wait_for_nodes] must be N, >=N, <=N, >N or <N, and was [" + condition + "]");
