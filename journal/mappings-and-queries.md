@@ -77,10 +77,13 @@ A hundred new seeds then found three faults, each in one request of 30,440. So 1
 | A hit's `fields` ignored `null_value`, normalizers, `ignore_above` and `copy_to` | `RandomOptions` |
 | They showed a date in epoch seconds a thousand times too small, and a number without doc values as text | Reading that code |
 | The sum, average and median of floats sorted as doubles, which broke ties differently | `RandomOptions` |
+| An empty `sum` with a `format` had no `value_as_string` | `RandomOptions` |
+| With synonyms of several words, `match_bool_prefix` made its last word fuzzy | `RandomOptions` |
 | `query_string` of the type `phrase` ignored `phrase_slop` outside quotes | `RandomOptions` |
 
 Asking for options that the generator had never used paid better than more seeds: `RandomOptions` differed 62 times in its first 8 seeds.
-Date histograms and top hits, which it also added, showed no fault.
+Date histograms and top hits, which it also added, showed no fault. Twice a histogram over a price of 1e40 filled OpenSearch's heap and ended the run, so a
+request that Sluice refuses for its buckets is no longer sent there.
 
 We kept our answer in two cases. OpenSearch 3.5 shifts an epoch bound by `time_zone`, although it is an instant. And for `tv*` with the synonym
 `red shoe` it searches for `red` or `tv` or `shoe*`.
