@@ -52,6 +52,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -103,7 +104,8 @@ final class Node {
         requireAccess(urgent);
         BlobStore bulk = new S3BlobStore(store);
         // Moving merged segments takes a core for each few hundred MB/s, and no search or write waits for it.
-        BlobStore background = new S3BlobStore(store, LowPriority.backgroundThreads("transfer-"));
+        DownloadBrake brake = new DownloadBrake(LockSupport::parkNanos);
+        BlobStore background = new S3BlobStore(store, LowPriority.backgroundThreads("transfer-"), brake);
         Bucket bucket = new Bucket(
                 fibers,
                 priority -> new MeteredStore(
@@ -145,6 +147,7 @@ final class Node {
         replication = new Replication(context);
         LocalCopies copies = new ServedCopies(fibers, replication);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters);
+        brake.watch(searches::delayNanos);
         List<Route> routes = routes(schemas, copies, searches);
 
         warmUp.awaitOpeningRounds();

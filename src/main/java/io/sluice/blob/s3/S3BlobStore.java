@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +41,21 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     private final String bucket;
     private final Executor threads;
+    private final IntConsumer pace;
     private final Duration stallTimeout;
     private final SdkHttpClient http;
     private final List<S3Client> partitions;
 
     public S3BlobStore(S3Settings settings) {
-        this(settings, Thread::startVirtualThread);
+        this(settings, Thread::startVirtualThread, _ -> {});
     }
 
-    /** Each request blocks one of the threads for as long as it takes, and none may wait for its thread. */
-    public S3BlobStore(S3Settings settings, Executor threads) {
+    /**
+     * @param threads each request blocks one for as long as it takes, and none may wait for its thread
+     * @param pace is told how many bytes a ranged read has just passed on, and slows that read by blocking
+     */
+    public S3BlobStore(S3Settings settings, Executor threads, IntConsumer pace) {
+        this.pace = pace;
         this.threads = threads;
         bucket = settings.bucket();
         stallTimeout = settings.stallTimeout();
@@ -85,7 +91,10 @@ public final class S3BlobStore implements BlobStore, Closeable {
                     throw new BlobException(
                             Kind.REFUSED, "asked for bytes " + range + " of " + key + " but got " + served, null);
                 }
-                call.receive(reply, length, sink);
+                call.receive(reply, length, (bytes, from, count) -> {
+                    sink.accept(bytes, from, count);
+                    pace.accept(count);
+                });
                 return length;
             });
         });
