@@ -193,8 +193,11 @@ final class FanOut {
                     status == 429 ? Why.BUSY : Why.REFUSED,
                     (status == 429 ? "is " : "failed: ")
                             + (failure instanceof SluiceException ? failure.getMessage() : failure));
-            // When every node is overloaded, trying each of them would multiply the load.
-            if (status == 429 && !backupStarted.get() && !(hasEqualCopies(missed) && peers.takeExtraCall()))
+            // When every node is overloaded, trying each of them would multiply the load. But a search of many nodes
+            // nearly always meets a busy one, and giving up would waste the work of all the rest.
+            if (status == 429
+                    && !backupStarted.get()
+                    && !(hasEqualCopies(missed) && (search.spread() || peers.takeExtraCall())))
                 result.complete(failed(missed, spare));
             else Cancellable.forward(startBackup(missed, spare), result);
         }

@@ -13,7 +13,7 @@ final class Peer {
     private static final long MIN_SLOW_NANOS = 10_000_000;
     private static final long PING_INTERVAL_NANOS = 100_000_000;
     private static final long REFUSAL_MEMORY_NANOS = 500_000_000;
-    private static final long STRAGGLE_MEMORY_NANOS = 8_000_000_000L;
+    private static final long STRAGGLE_MEMORY_NANOS = 40_000_000_000L;
     private static final double HALF_LIFE_NANOS = 1e9;
     private static final double WEIGHT_OF_LATEST = 0.1;
     private static final double FLOOR_NANOS = 200_000;
@@ -78,12 +78,16 @@ final class Peer {
         return (FLOOR_NANOS + recentNanos(now)) * (1 + outstanding) + (owesPing ? (double) (now - owedSince) : 0);
     }
 
-    /** It was later than a search's other nodes, or too busy. */
+    /**
+     * It was later than a search's other nodes, or too busy. Each time adds a quarter, which takes ten seconds to forget: one
+     * gatherer of hundreds calls a node only every few seconds, and must remember for longer than that to spare it anything.
+     */
     synchronized void straggled(long now) {
-        straggledAt = now;
+        double after = Math.min(2, straggling(now) + 0.25);
+        straggledAt = now + (long) ((after - 1) * STRAGGLE_MEMORY_NANOS);
     }
 
-    /** From 1 if it has just straggled, down to 0 when that is forgotten. */
+    /** From 0 if it has not straggled lately, up to 2. */
     synchronized double straggling(long now) {
         return Math.max(0, 1 - (double) (now - straggledAt) / STRAGGLE_MEMORY_NANOS);
     }
@@ -126,7 +130,7 @@ final class Peer {
     synchronized void refused(ShardId shard, long now) {
         refusedAt.values().removeIf(then -> now - then > REFUSAL_MEMORY_NANOS);
         refusedAt.put(shard, now);
-        straggledAt = now;
+        straggled(now);
     }
 
     synchronized boolean refusedLately(ShardId shard, long now) {
