@@ -62,9 +62,6 @@ public final class CopyChooser {
         Preference preference = search.preference();
         long now = System.nanoTime();
         PrimaryUse primaryUse = PrimaryUse.of(assignment, preference);
-        // One shard whose replicas are all too busy would otherwise fail every search of the whole index.
-        if (primaryUse == PrimaryUse.AS_PREFERRED && search.spread() && preference.kind() == Preference.Kind.REPLICA_FIRST)
-            primaryUse = PrimaryUse.IN_RESERVE;
         Choice best = null;
         double bestCost = 0;
         for (String node : assignment.copies()) {
@@ -146,7 +143,7 @@ public final class CopyChooser {
 
     /** More than {@link #cost} gives for a replica that keeps up. */
     private static double costInReserve(Peer peer, Search search, long now) {
-        return search.spread() ? 1.5 + 2 * peer.straggling(now) : BACKLOG_NANOS + peer.cost(now);
+        return search.spread() ? 1 + 2 * peer.straggling(now) : BACKLOG_NANOS + peer.cost(now);
     }
 
     /** From 0 to 1, and the same on every gatherer, so that a popular search goes where its result and filters are cached. */
