@@ -27,8 +27,11 @@ public final class Peers {
     /** A call to a silent node is noticed within this time plus {@link Peer#SILENCE_NANOS}. */
     private static final long PING_AFTER_NANOS = 20_000_000;
 
-    /** Otherwise every costly search would ping all its nodes. */
-    private static final long PING_MANY_AFTER_NANOS = 150_000_000;
+    /**
+     * For one of a search's many calls, which a hedge rescues sooner. Hundreds of gatherers wait for a busy node at once, and
+     * their pings could outnumber its searches.
+     */
+    private static final long PING_MANY_AFTER_NANOS = 500_000_000;
 
     private static final int CALLS_PER_EXTRA = 20;
     private static final int MAX_SAVED_EXTRAS = 50;
@@ -177,8 +180,8 @@ public final class Peers {
             long waited = now - startNanos;
             boolean slow = pace == null ? waited > slowNanos : pace.isLate(waited);
             // A long search on a live node is silent too, and only a ping tells the two apart.
-            boolean doubtful = waited > (pace == null || slow ? PING_AFTER_NANOS : PING_MANY_AFTER_NANOS);
-            if (doubtful && !peer.equals(self)) ping(peer, now - PING_AFTER_NANOS, now);
+            long quietNanos = pace == null ? PING_AFTER_NANOS : PING_MANY_AFTER_NANOS;
+            if (waited > quietNanos && !peer.equals(self)) ping(peer, now - quietNanos, now);
             if (!toldSilent && peer.silent(now)) {
                 toldSilent = true;
                 listener.silent();
