@@ -51,7 +51,7 @@ A call was hedged at three times its node's average. That average mixes look-ups
 the budget on calls that were only costly, and pinged every node after 20 ms.
 
 The other calls of the same search are a better measure. The last eighth are late at twice the median plus 10 ms, and any more at four times plus 50 ms. A gatherer avoids a late
-replica for up to 8 s. Otherwise it picks by a hash of the body, so that a popular search is cached on one replica and not on three. We did not measure that gain alone.
+replica for a while, which [the run on 300 machines](many-machines.md#13-whole-catalog-searches-at-300) lengthened. Otherwise it picks by a hash of the body, so that a popular search is cached on one replica and not on three. We did not measure that gain alone.
 
 ## 5. Packets and timers
 

@@ -3,6 +3,7 @@ package io.sluice.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.common.SluiceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,6 +52,29 @@ class SpreadSearchTest {
                         .isEqualTo(SearchRig.json("{'value':%s,'relation':'%s'}"
                                 .formatted(Math.min(matches, limit), matches > limit ? "gte" : "eq")));
             }
+        }
+    }
+
+    @Test
+    void busyNodesCostItNoSearchWhileEachShardHasAnotherReplica() {
+        List<RigNode> busy =
+                rig.nodes().stream().filter(node -> node.name.endsWith("1")).toList();
+        for (RigNode node : busy)
+            node.gate = action -> action.name().equals("search/query")
+                    ? CompletableFuture.failedFuture(SluiceException.rejected("too busy"))
+                    : CompletableFuture.completedFuture(null);
+        try {
+            RigNode gatherer = rig.node("a2");
+            RigNode alsoBusy = rig.node("b2");
+            alsoBusy.gate = rig.node("b1").gate;
+            // These use up the budget for extra calls.
+            for (int i = 0; i < 100; i++) gatherer.request("search", "preference=_shards:1", "");
+            alsoBusy.gate = _ -> CompletableFuture.completedFuture(null);
+
+            JsonNode answer = gatherer.search("checkpoints=true", "");
+            assertThat(answer.findValuesAsText("node")).hasSize(SHARDS).allMatch(name -> name.endsWith("2"));
+        } finally {
+            for (RigNode node : busy) node.gate = _ -> CompletableFuture.completedFuture(null);
         }
     }
 
