@@ -29,6 +29,10 @@
 | Review | `_delete_by_query` ignored a write block. Paging skipped or repeated hits over a field that is long in one index and float in another. A scroll froze `now` for other searches | Each has a fix and a test |
 | Review of the checker | Once journals were read one at a time, a stray manifest could stand in for the one that a head named | The judge matches its key, offset and length. Matching the key alone, our first fix, still passed three bad histories |
 | Review | An index deleted between a node's claim of a shard and its first checkpoint ended that node's whole writer. Not ending it would not have been enough: with no checkpoint to release, the deletion seals the writer 10 s later. Skipping that seal would let a slow primary take writes after the deletion | The claimant, which alone knows that it will never publish, writes the tombstone |
+| Review of the simulation | Once its nodes refused a deleted index, they all knew of a deletion at the same instant. A real node knows only when its catalog does, so no schedule was left in which one promoted a deleted shard | Each node learns after its own lag, from none to never. The product passed as it was |
+| A planted bug | After the slow start, `ReadinessTest` passed with the check that a node's copy serves removed | It asks again with the copy started and not serving |
+| A recorder of `/_ready` | In 7 of 18 restarts a node was ready while its copies were taking over, and the manual said that they must be started. It answered searches | The manual was wrong |
+| `check judge`, on 48 machines | Ten heads named a manifest that was not in the record. The members' records had been copied while `extract` ran, and one ended between an object and its manifest | Stop `extract` first. The whole record passes |
 | Fuzzing | Shard ids and the catalog's JSON were trusted once their checksum passed | Both are validated |
 
 ## Planted bugs
