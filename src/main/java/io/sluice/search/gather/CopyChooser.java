@@ -62,6 +62,10 @@ public final class CopyChooser {
         Preference preference = search.preference();
         long now = System.nanoTime();
         PrimaryUse primaryUse = PrimaryUse.of(assignment, preference);
+        // A writer that is slow with searches has no time to spare, and its writes come first.
+        if (primaryUse != PrimaryUse.AS_PREFERRED
+                && assignment.primary() != null
+                && peers.get(assignment.primary()).straggling(now) > 0) primaryUse = PrimaryUse.AS_PREFERRED;
         Choice best = null;
         double bestCost = 0;
         for (String node : assignment.copies()) {

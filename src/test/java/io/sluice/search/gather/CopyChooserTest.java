@@ -81,6 +81,10 @@ class CopyChooserTest implements ClusterView, LocalCopies {
         place(List.of("other", "gone", "lost"), List.of("gone", "lost"));
         assertThat(Stream.generate(() -> chosen("", 0)).limit(200).distinct())
                 .containsExactlyInAnyOrder("other", "primary");
+
+        slow("other");
+        peers.get("primary").straggled(System.nanoTime());
+        assertThat(chosen("", 0)).as("unless it has been late").isEqualTo("other");
     }
 
     private void place(List<String> replicas, List<String> loading) {
