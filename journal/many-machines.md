@@ -1,8 +1,8 @@
 # Runs on separate machines
 
 The plan was 12, then 48, then 300 nodes, all with 2 cores. Sections 1 to 5 come from the first rehearsals, on 12 and 48, and neither
-was clean. The later sections come from the runs on 12, 20 and 48 that docs/scale.md reports. Machines were scarce: five of nine requests
-for them were refused outright and three were met in part, so the 48 were together too late for 300 to follow.
+was clean. Sections 6 to 9 come from a second set, on 12, 20 and 48. Its complete run on 48 (`d6b8688`) had a freshness p99 of 1.34 s, search p99s of 92 and 385 ms, and 99.76% of searches answered.
+Sections 10 to 12 come from two more rehearsals on 48, and the rest from the run on 300. docs/scale.md has the figures of the last.
 
 ## 1. The generator's own handshakes
 
@@ -75,7 +75,7 @@ With the rest of the journal read, and the same history, there were none.
 On 48 nodes the verdict was 18 violations, and it stands. The examples that it printed were pairs of events on two machines, out of order by 2 to 32 ms or past the
 tolerance by 1 to 3 ms. The seven members' clocks turned out to be up to 104 ms apart, and one gained 6 ms every four minutes. We had taken them to agree better than a
 request takes. Subtracting the offsets, measured once at the end, cleared the 18 and made one new case early in the run, where that drift had not yet built up. We did not
-go on fitting clocks until it passed. Members that stamp their journals from one shared clock would settle it.
+go on fitting clocks until it passed. We later ran chrony on the store's machines, which then agreed within a millisecond, and the next records passed.
 
 The recorder also used to ask any node about any shard, and its shards were not the ones that we broke. It now asks the nodes that hold its
 shards, and the victims are those nodes.
@@ -90,17 +90,74 @@ controller then learned to wait ten minutes while another replica serves, and th
 
 - **The generator.** On 12 nodes, searches took up to 10 s for a minute while the nodes' CPU fell. The generator's own delay was 130 ms, and its
   machine spent 1.7 cores in the kernel. We blamed a slow host and too few threads. On 48 nodes, with its threads a quarter busy, a generator stalled
-  again, and all but stopped doing so once its heap had grown to its 9 GB. Touching fresh memory in these virtual machines is the likely cause. A heap
-  touched in advance is untried. The timeline now counts slow searches by node: a slow generator delays all alike.
+  again, and all but stopped doing so once its heap had grown to its 9 GB. Touching fresh memory in these virtual machines is the likely cause. With a heap
+  touched in advance there were no more stalls, but touching 8 GB took so long that one rehearsal started with no load. The timeline now counts slow searches by node: a slow generator delays all alike.
 - **The store.** On 20 nodes the merge wave filled all four cores of one of two store machines, and packs waited behind merged segments: 8.8 s of
   freshness. The 48 had seven.
 
 ## 9. A node that has just started
 
-This is what remains. It gets its full share of searches the moment that its copies serve, and for 10 to 40 s cannot carry them. With 32 client
+It got its full share of searches the moment that its copies served, and for 10 to 40 s could not carry them. With 32 client
 connections to a node, searches waited (p99 3.6 s across 12 nodes when four returned) and all were answered. With 96, the p99 was 1.4 s and some got a 429.
 
 On such a node the compiler took 0.3 to 0.7 of a core, the event loops 0.3 to 0.6, and the search threads, which run at a lower priority, 0.2 to 0.4.
 The rehearsal, which we had suspected, took 0.1 or less. In the run on 20 nodes we lowered the priority of the compiler and the rehearsal by hand on three
-of the six returning nodes. They had 190, 754 and 2,594 slow searches, against 2,181, 2,879 and 4,599. Hosts differ by as much, so this is a hint and was
-not adopted. Passing a refused search to another replica, which the 429 now comes before, is untried.
+of the six returning nodes. They had 190, 754 and 2,594 slow searches, against 2,181, 2,879 and 4,599. Hosts differ by as much, so that was only a hint.
+[A slow start](slow-start.md) was the cure: a planned restart on 48 machines then failed no search, where it had failed 1,673.
+
+## 10. A successor that could not read
+
+By chance we held back the downloads of the very node that was to succeed the killed writer. It took 27 s to read the log, and afterwards stalled writes for 5 to 12 s again and again until we let it go.
+We think those were reads of its own log slots, which follow a hedged write. The controller saw nothing wrong, since small requests were answered at once.
+
+| Option | Verdict |
+|---|---|
+| Pick other victims | That hides a real fault: a link that works, slowly |
+| A deadline on every takeover | A long replay would be abandoned for being long, and the later stalls would stay |
+| Any overdue request marks the node | A slow uplink during a bulk load would move the writer for ever |
+| **An overdue read marks it** | Chosen. A healthy writer hardly reads |
+
+Our first version gave such a node a minute's penalty, and we took that for a bound on the moves. Its test went through eight successors in 24 s, because the controller turns to nodes outside the group. Each abandoned
+takeover now gives the next one longer. With the same two faults, writes then resumed in 6.3 s and not 31.
+
+## 11. Downloads that starved searches
+
+Single nodes answered slowly for a second or two, at times all three replicas of a group together. The worst of those seconds went with downloads of merged segments, which ran at the usual priority, and so
+above the searches. On low-priority threads, a wave's refused searches fell from 744 to 88 and its routed p99 from 196 to 93 ms, while its freshness p99 rose from 1.54 to 1.84 s (one run each).
+
+In profiles of two seconds each, the slow seconds that were left had a download under way, the kernel at 0.7 of a core and the host stealing 0.3, and no priority of ours reaches either. So downloads now also slow to 50 MB/s while searches queue. That first ran on 300 machines, and its effect alone is unmeasured.
+
+## 12. The last replica
+
+Three zones and groups of four put two nodes of a third of the groups in any one zone. With it gone, such a shard's last replica had three shares, and 26,000 searches were refused in 50 s while its writer took none. With the
+primary's copy standing in, it was 2,600.
+
+That was right at 48 nodes and wrong at 300, where a share of the whole-catalog searches is six times the work. Writers fell over 5 s behind, and one shard took no write for 45 s. A gatherer now stops using a primary that has been late. In the
+first 45 s of losing the zone again, the acknowledgment p99 was 2.9 s and not 8.8, and the longest gap 4.3 s and not 12.3. The first loss had also taken the controller, so not all of that is the change. We had no machines left for the return.
+
+## 13. Whole-catalog searches at 300
+
+We had expected 0.93 of a core on a replica, from a model of one on loopback. Its process took about that, but the tunnel took up to 0.8 more, and in the first steady minute three of four whole-catalog searches were refused.
+There were machines for one run only, so we replaced classes in the running JVMs, and gave restarted nodes the same code in their jar.
+
+| From second | Change | Whole-catalog searches answered a second, of 400 | Acknowledgment p99 | Kept |
+|---|---|---|---|---|
+| 180 | None | 187 | 541 ms | |
+| 315 | Always retry after a 429, remember stragglers longer, and keep the primary in reserve for every wide search (`4a9fc5a`) | 258 | 8,913 ms, and a starved writer was failed over | No |
+| 530 | The first two alone | 161 | 485 ms | Yes, on reasoning: they show no gain here |
+| 950 | Ping a busy node only after 500 ms | 171 to 192 | 518 to 971 ms | Yes. One busy node's packets between nodes fell from 3,900 a second to 1,900 |
+
+Our first guess was a few slow hosts, which gatherers could avoid. The three worst nodes turned out to be one group, the one with the most items, so there was nowhere to go but its writer. Our second was that pings fed the overload. They did, at
+several for each waiting call, but other groups were as near their limit, and one is enough to fail every search. So what is missing is capacity in the largest groups, and we see three ways to it, none built:
+
+- Place shards by their size and traffic, and not by their number.
+- Give a hot shard a fourth replica in a quiet group.
+- Gather in two levels, so that a node gets a few large packets where it now gets 133 small ones a second.
+
+We also tried to measure the cluster at half the searches. Eleven of the 16 generators missed their start, so there is no figure.
+
+## 14. A new controller at 300
+
+After the coordinator's outage, the first node to register became controller with nine nodes answering, and connected to the rest while it carried its searches. Five seconds later it convicted 24 live nodes, whose probes had not come back within 3 s
+and some of which had not registered again. Their writers failed over, which cost time and nothing else. The drill with 300 idle nodes had not shown it. This is not fixed. A longer silence for a controller's first seconds is the obvious thing to try, and it would
+slow the failover of a writer that dies with the old controller.

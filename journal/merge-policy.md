@@ -38,7 +38,7 @@ One run of 100 s for each row, on those machines:
 | As it was | 1,261 and 1,377 | 56 | |
 | Merges at a lower priority than refreshes | 1,243 and 1,466 | 56 | Kept for merge waves. It is not the cause |
 | That, and merges over 2 MB go ahead of the pack, `9cf93f0` | 1,192 and 1,287 | 59 | No: the simulator gave 5.1 requests/s a node, and 6.0 with 16 shards on a writer |
-| **A merge of 2 to 6 MB is cut down to its smallest segments** | Run on 48 machines instead: 1,196 and 1,245 in a minute | 4.8 a node, as before | Kept |
+| **A merge of 2 to 6 MB is cut down to its smallest segments** | Not run there. On 48 machines, two steady minutes had p99s of 1,196 and 1,270 | 4.8 and 5.0 a node | Kept |
 
 On one shard of 62,500 listings, over 900 refreshes and the load before them, the last option left none of the 34 merges of 2 to 4 MB, and 41 of over 4 MB where there had been 38. The shard had
 7.5 segments in place of 7.1, which cost a routed search about 2%. We had expected fewer bytes too, but the large merges dominate those: 1,088 KB a refresh against 1,090.
