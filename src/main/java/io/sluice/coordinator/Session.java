@@ -51,7 +51,8 @@ final class Session implements AutoCloseable {
                 .connectString(connectString)
                 .sessionTimeoutMs((int) TIMEOUT.toMillis())
                 .connectionTimeoutMs((int) TIMEOUT.toMillis() / 2)
-                // With no retry at all, Curator cleans up after an interrupted election by recursion, and logs each level.
+                // With no retry at all, Curator cleans up after an interrupted election by recursion, and logs each
+                // level.
                 .retryPolicy(new RetryNTimes(1, 100))
                 .ensembleTracker(false)
                 .zkClientConfig(clientConfig(security))
