@@ -42,13 +42,14 @@ public final class DemoCommand implements Callable<Integer> {
         boolean passed = false;
         try (PortBlock ports = PortBlock.reserve()) {
             System.out.printf("Starting a blob store, a coordinator and %d nodes, each as its own process%n", NODES);
-            // In half a minute on a small machine, the optimizing compiler and ZGC cost more than they return.
+            // In half a minute on a small machine, the optimizing compiler and a concurrent collector cost more than
+            // they return.
             cluster.up(ClusterOptions.parse(List.of(
                     "--nodes=" + NODES,
                     "--port=" + ports.first(),
                     "--heap=512m",
                     "--node-arg=--slow-start=6s",
-                    "--java-opts=-XX:TieredStopAtLevel=1 -XX:-UseZGC -XX:+UseSerialGC -Xmn128m")));
+                    "--java-opts=-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmn128m")));
             passed = run(cluster, directory);
             return passed ? 0 : 1;
         } finally {

@@ -71,6 +71,13 @@ class LauncherIT {
     }
 
     @Test
+    void aCollectorInTheJavaOptionsReplacesTheScripts() {
+        up("--java-opts=-XX:+UseParallelGC -Xlog:gc").succeeded();
+
+        assertThat(Path.of(cluster.member("node-1").log())).content().contains("Using Parallel");
+    }
+
+    @Test
     void mistakesGetOneLine() throws IOException {
         try (var _ = Ports.listen(ports.first())) {
             assertThat(up().failure()).hasLineCount(1).contains("port " + ports.first() + " is in use");
