@@ -17,14 +17,28 @@ public final class Cancellable {
     /** Like {@code thenCompose}. Cancelling the result cancels whichever of the two futures is under way. */
     public static <T, R> CompletableFuture<R> then(
             CompletableFuture<T> source, Function<T, CompletableFuture<R>> step) {
+        return compose(source, step, CompletableFuture::failedFuture);
+    }
+
+    /** Like {@code exceptionallyCompose}, and cancelled as {@link #then} is. The fallback is given the cause itself. */
+    public static <T> CompletableFuture<T> recover(
+            CompletableFuture<T> source, Function<Throwable, CompletableFuture<T>> fallback) {
+        return compose(source, CompletableFuture::completedFuture, fallback);
+    }
+
+    private static <T, R> CompletableFuture<R> compose(
+            CompletableFuture<T> source,
+            Function<T, CompletableFuture<R>> step,
+            Function<Throwable, CompletableFuture<R>> fallback) {
         CompletableFuture<R> result = new CompletableFuture<>();
         cancelWhenDone(result, source);
         forward(
-                source.thenCompose(value -> {
-                    CompletableFuture<R> next = step.apply(value);
-                    cancelWhenDone(result, next);
-                    return next;
-                }),
+                source.handle((value, failure) ->
+                                failure == null ? step.apply(value) : fallback.apply(Failures.unwrap(failure)))
+                        .thenCompose(next -> {
+                            cancelWhenDone(result, next);
+                            return next;
+                        }),
                 result);
         return result;
     }

@@ -2,6 +2,8 @@ package io.sluice.common;
 
 /** An error that a client is told about, with OpenSearch's HTTP status and error type. It crosses nodes intact. */
 public class SluiceException extends RuntimeException {
+    public static final String INDEX_NOT_FOUND = "index_not_found_exception";
+
     private final int status;
     private final String type;
 
@@ -31,7 +33,7 @@ public class SluiceException extends RuntimeException {
     }
 
     public static SluiceException indexNotFound(String index) {
-        return new SluiceException(404, "index_not_found_exception", "no such index [" + index + "]");
+        return new SluiceException(404, INDEX_NOT_FOUND, "no such index [" + index + "]");
     }
 
     /** Overload. Nothing was done, so the client may send the request again. */

@@ -12,8 +12,9 @@ import java.util.stream.Stream;
 
 /**
  * Whether a load balancer should send requests here. A node that has just joined waits until each of its copies
- * serves and is started, which for a cold node takes its slow start. From then on it stays ready while it is a member: an outage of the store or
- * a new index affects every node alike, and taking them all out of the pool would only hide the cluster's own answers.
+ * serves and no longer counts as loading, which for a cold replica takes its slow start. From then on it stays ready while it is
+ * a member: an outage of the store or a new index affects every node alike, and taking them all out of the pool would only hide
+ * the cluster's own answers.
  */
 final class Readiness {
     /** One shard that cannot load must not keep the other indices out of service. */

@@ -40,7 +40,7 @@ public final class Errors {
     public static ObjectNode cause(SluiceException failure) {
         String reason = failure.reason();
         ObjectNode cause = Json.object().put("type", failure.type()).put("reason", reason);
-        if (failure.type().equals("index_not_found_exception")
+        if (failure.type().equals(SluiceException.INDEX_NOT_FOUND)
                 && reason.startsWith(NO_SUCH_INDEX)
                 && reason.endsWith("]")) {
             String index = reason.substring(NO_SUCH_INDEX.length(), reason.length() - 1);

@@ -200,9 +200,13 @@ final class Exchange {
         } catch (RuntimeException | StackOverflowError e) {
             outcome = CompletableFuture.failedFuture(e);
         }
+        await(route, outcome);
+    }
+
+    private void await(Route route, CompletableFuture<RestResponse> outcome) {
         outcome.thenApply(presentation::render)
                 .whenComplete((response, failure) -> context.runOnContext(_ -> {
-                    if (failure == null) deliver(response);
+                    if (failure == null) deliver(route, response);
                     else refuse(failure);
                 }));
         if (route.role() != Role.READ) return;
@@ -232,14 +236,15 @@ final class Exchange {
         if (stage == Stage.READING) refuse(new CancellationException());
     }
 
-    private void deliver(RestResponse response) {
+    private void deliver(Route route, RestResponse response) {
+        CompletableFuture<RestResponse> replacement;
         try {
-            response.lastCheck().run();
+            replacement = response.lastCheck().replacement();
         } catch (RuntimeException e) {
-            refuse(e);
-            return;
+            replacement = CompletableFuture.failedFuture(e);
         }
-        answer(response);
+        if (replacement == null) answer(response);
+        else await(route, replacement);
     }
 
     private void refuse(Throwable failure) {

@@ -3,21 +3,28 @@ package io.sluice.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An answer. The server applies {@code filter_path}, {@code pretty} and gzip, and drops the body for HEAD.
- *
- * @param lastCheck runs just before the answer is written, and what it throws is sent in its place
  */
-public record RestResponse(int status, String contentType, byte[] body, Runnable lastCheck) {
+public record RestResponse(int status, String contentType, byte[] body, LastCheck lastCheck) {
+    /** Made just before the answer is written. */
+    public interface LastCheck {
+        /** What to wait for and send in the answer's place, or null if the answer still holds. */
+        @Nullable
+        CompletableFuture<RestResponse> replacement();
+    }
+
     public static final String JSON = "application/json; charset=UTF-8";
     public static final String TEXT = "text/plain; charset=UTF-8";
 
     public RestResponse(int status, String contentType, byte[] body) {
-        this(status, contentType, body, () -> {});
+        this(status, contentType, body, () -> null);
     }
 
-    public RestResponse withLastCheck(Runnable check) {
+    public RestResponse withLastCheck(LastCheck check) {
         return new RestResponse(status, contentType, body, check);
     }
 

@@ -62,7 +62,7 @@ public final class SearchService implements AutoCloseable {
         Peers peers = new Peers(cluster, transport, local, this::afterOneTick, meters);
         CopyChooser chooser = new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
         this.schemas = schemas;
-        this.answers = new Answers(new Gatherer(chooser, peers), catalog, schemas, lanes.costly());
+        this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, lanes.costly());
         this.fixedViews = new FixedViews(cluster, transport, answers, peers);
         RemoteSearcher.offer(local, transport, bodies);
         repeat(peers::pingSilentNodes);

@@ -105,7 +105,7 @@ final class Stage implements Closeable {
                 .handle(new RestRequest("POST", params, request.body().getBytes(StandardCharsets.UTF_8)))
                 .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
-        response.lastCheck().run();
+        var _ = response.lastCheck().replacement();
         return response.body();
     }
 

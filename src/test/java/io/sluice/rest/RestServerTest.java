@@ -256,6 +256,19 @@ class RestServerTest {
         assertThat(json(response.join()).at("/error/reason").asText()).isEqualTo("too old");
     }
 
+    @Test
+    void aReplacementIsCheckedAndFilteredLikeTheFirstAnswer() throws Exception {
+        CompletableFuture<HttpResponse<String>> response =
+                HTTP.sendAsync(request("GET", "/_hold?filter_path=hits", "").build(), BodyHandlers.ofString());
+        RestResponse third = RestResponse.ok(Json.object().put("took", 1).put("hits", 3));
+        RestResponse second = RestResponse.ok(Json.object().put("hits", 2))
+                .withLastCheck(() -> CompletableFuture.completedFuture(third));
+        HELD.take()
+                .complete(RestResponse.ok(Json.object().put("hits", 1))
+                        .withLastCheck(() -> CompletableFuture.completedFuture(second)));
+        assertThat(response.join().body()).isEqualTo("{\"hits\":3}");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             took; {"took":1.10}

@@ -1,7 +1,7 @@
 package io.sluice.search;
 
+import static io.sluice.search.SearchRig.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Json;
@@ -62,11 +62,6 @@ class FanOutTest {
         for (String node : nodes)
             rig.node(node).gate =
                     called -> called.name().startsWith(action) ? effect.get() : CompletableFuture.completedFuture(null);
-    }
-
-    private static void assertFails(JsonNode answer, int status, String... words) {
-        assertThat(answer.path("status").asInt()).as("%s", answer).isEqualTo(status);
-        assertThat(answer.path("error").toString()).contains(words);
     }
 
     @Test
@@ -162,17 +157,11 @@ class FanOutTest {
     }
 
     @Test
-    void anAnswerThatAgesOutBeforeItLeavesIsRefused() {
-        age(8_000, "p");
-        RestResponse ready = client.send("search", "preference=_primary", "").join();
-        TestCluster.eventually(() -> assertThatThrownBy(ready.lastCheck()::run).hasMessageContaining("on its way"));
-    }
-
-    @Test
     void anOldCatalogRefusesUnlessAnOlderViewIsAskedFor() {
-        RestResponse ready = client.send("search", "", "").join();
+        CompletableFuture<RestResponse> ready = client.send("search", "", "");
+        ready.join();
         client.catalog.ageMillis = 31_000;
-        assertThatThrownBy(ready.lastCheck()::run).hasMessageContaining("catalog");
+        assertFails(RigNode.leave(ready), 503, "catalog");
         assertFails(client.request("search", "", ""), 503, "catalog");
         assertThat(SearchRig.ids(client.search("max_staleness=5m", ""))).hasSize(4);
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -88,14 +89,19 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
 
     /** The answer's JSON, which is the error's if it fails. */
     JsonNode request(String routeName, String parameters, String body) {
-        return send(routeName, parameters, body)
-                .orTimeout(60, TimeUnit.SECONDS)
-                .thenApply(response -> {
-                    response.lastCheck().run();
-                    return Json.parse(response.body());
-                })
-                .exceptionally(failure -> Errors.body(Errors.explain(failure)))
-                .join();
+        return leave(send(routeName, parameters, body));
+    }
+
+    /** What a client would get if the response left now, or as soon as it is made. */
+    static JsonNode leave(CompletableFuture<RestResponse> coming) {
+        RestResponse response;
+        try {
+            response = coming.orTimeout(60, TimeUnit.SECONDS).join();
+        } catch (CompletionException e) {
+            return Errors.body(Errors.explain(e));
+        }
+        CompletableFuture<RestResponse> replacement = response.lastCheck().replacement();
+        return replacement == null ? Json.parse(response.body()) : leave(replacement);
     }
 
     /** A search that must succeed. */

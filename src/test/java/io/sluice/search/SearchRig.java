@@ -73,6 +73,11 @@ final class SearchRig implements Closeable {
         return Json.parse(singleQuoted.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
     }
 
+    static void assertFails(JsonNode answer, int status, String... words) {
+        assertThat(answer.path("status").asInt()).as("%s", answer).isEqualTo(status);
+        assertThat(answer.path("error").toString()).contains(words);
+    }
+
     static List<String> ids(JsonNode answer) {
         return answer.at("/hits/hits")
                 .valueStream()

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** The routes of scrolls and points in time. */
 final class FixedViewEndpoints {
@@ -75,7 +76,7 @@ final class FixedViewEndpoints {
                         .to(_ -> listPointsInTime()));
     }
 
-    CompletableFuture<Answer> openScroll(SearchParameters parameters) {
+    CompletableFuture<RestResponse> openScroll(SearchParameters parameters) {
         SearchBody body = searches.body(parameters, true);
         SearchRequest request = body.request();
         if (request.from() > 0) throw SluiceException.invalid("using [from] is not allowed in a scroll context");
@@ -89,19 +90,20 @@ final class FixedViewEndpoints {
         if (request.collapse() != null) throw SluiceException.invalid("cannot use `collapse` in a scroll context");
         if (parameters.request().flag("request_cache", false))
             throw SluiceException.invalid("[request_cache] cannot be used in a scroll context");
-        return Cancellable.map(
-                open(Kind.SCROLL, parameters, body, "scroll"),
-                opened -> opened.first()
-                        .asScrollPage(opened.id(), opened.first().gathered().total()));
+        return open(Kind.SCROLL, parameters, body, "scroll", (_, json) -> json);
     }
 
-    private CompletableFuture<FixedViews.Opened> open(
-            Kind kind, SearchParameters parameters, SearchBody body, String keepAliveName) {
+    private CompletableFuture<RestResponse> open(
+            Kind kind,
+            SearchParameters parameters,
+            SearchBody body,
+            String keepAliveName,
+            BiFunction<Answer, byte[], byte[]> content) {
         long keepAliveMillis = SearchParameters.keepAliveMillis(
                 keepAliveName, parameters.request().required(keepAliveName));
         AnswerStyle style = parameters.style(body.request(), false);
-        return Cancellable.then(
-                searches.resolve(parameters, body), search -> views.open(kind, search, style, keepAliveMillis));
+        return new RetriedSearch(searches, parameters, body, search -> views.open(kind, search, style, keepAliveMillis))
+                .respond(content, outdated -> views.close(FixedViews.idOf(outdated), kind));
     }
 
     private CompletableFuture<RestResponse> nextPage(RestRequest request) {
@@ -127,17 +129,12 @@ final class FixedViewEndpoints {
     }
 
     private CompletableFuture<RestResponse> openPointInTime(RestRequest request) {
-        return Cancellable.map(
-                open(Kind.POINT_IN_TIME, new SearchParameters(request), NOTHING, "keep_alive"), opened -> {
-                    Answer.Rendered search = opened.first().render();
-                    ObjectNode answer = Json.object().put("pit_id", opened.id());
-                    answer.setAll(
-                            ((ObjectNode) Json.parse(search.body())).retain("_shards", "staleness_millis", "token"));
-                    return RestResponse.ok(answer.put(
-                                    "creation_time",
-                                    opened.first().search().task().nowMillis()))
-                            .withLastCheck(search.lastCheck());
-                });
+        return open(Kind.POINT_IN_TIME, new SearchParameters(request), NOTHING, "keep_alive", (first, json) -> {
+            ObjectNode answer = Json.object().put("pit_id", FixedViews.idOf(first));
+            answer.setAll(((ObjectNode) Json.parse(json)).retain("_shards", "staleness_millis", "token"));
+            return Json.toBytes(
+                    answer.put("creation_time", first.search().task().nowMillis()));
+        });
     }
 
     private CompletableFuture<RestResponse> closePointsInTime(List<String> ids) {

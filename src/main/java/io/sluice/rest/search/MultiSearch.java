@@ -1,6 +1,5 @@
 package io.sluice.rest.search;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
@@ -11,16 +10,12 @@ import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.lucene.MemoryShares;
-import io.sluice.search.request.SearchBody;
 import io.sluice.search.syntax.JsonOutput;
-import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,52 +23,65 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One {@code _msearch}. A malformed line fails the request, and after that each search succeeds or fails alone. */
+/**
+ * One round of an {@code _msearch}, in which each search succeeds or fails alone. If some have grown too old when the response is
+ * about to leave, a further round makes those again and keeps the rest.
+ */
 final class MultiSearch {
-    private static final int MAX_SEARCHES = 1_000;
     private static final int MAX_AT_ONCE = 16;
     private static final byte[] STATUS_OK = ",\"status\":200}".getBytes(StandardCharsets.UTF_8);
 
-    private record Item(SearchParameters parameters, SearchBody body) {}
+    /** A search, and where this round gets its answer from. */
+    private record Item(RetriedSearch search, Supplier<CompletableFuture<Answer>> source) {}
 
-    private final Searches searches;
-    private final RestRequest request;
-    private final Moment started = Moment.now(Clock.SYSTEM);
+    private final List<Item> items;
+    private final int atOnce;
+    private final Moment started;
+    private final List<CompletableFuture<Answer>> answers;
+    private final AtomicInteger next = new AtomicInteger();
     private final AtomicLong heldBytes = new AtomicLong();
     private final CompletableFuture<RestResponse> response = new CompletableFuture<>();
 
-    MultiSearch(Searches searches, RestRequest request) {
-        this.searches = searches;
-        this.request = request;
-    }
-
-    CompletableFuture<RestResponse> run() {
-        int atOnce = Math.min(MAX_AT_ONCE, request.integer("max_concurrent_searches", MAX_AT_ONCE));
-        if (atOnce < 1) throw SluiceException.illegalArgument("[max_concurrent_searches] must be positive");
-        List<Item> items = parse();
-        List<CompletableFuture<Answer>> answers = Stream.generate(CompletableFuture<Answer>::new)
+    private MultiSearch(List<Item> items, int atOnce, Moment started) {
+        this.items = items;
+        this.atOnce = atOnce;
+        this.started = started;
+        this.answers = Stream.generate(CompletableFuture<Answer>::new)
                 .limit(items.size())
                 .toList();
-        AtomicInteger next = new AtomicInteger();
-        for (int i = 0; i < atOnce; i++) work(items, answers, next);
+    }
+
+    static CompletableFuture<RestResponse> run(Searches searches, RestRequest request) {
+        Moment started = Moment.now(Clock.SYSTEM);
+        int atOnce = Math.min(MAX_AT_ONCE, request.integer("max_concurrent_searches", MAX_AT_ONCE));
+        if (atOnce < 1) throw SluiceException.illegalArgument("[max_concurrent_searches] must be positive");
+        List<Item> items = MultiSearchLines.parse(searches, request).stream()
+                .map(search -> new Item(search, search::answer))
+                .toList();
+        return new MultiSearch(items, atOnce, started).run();
+    }
+
+    private CompletableFuture<RestResponse> run() {
+        for (int i = 0; i < atOnce; i++) work();
         Cancellable.forward(
                 CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                        .handle((_, _) -> render(answers)),
+                        .handle((_, _) -> render()),
                 response);
         return response;
     }
 
     /** Runs one search after another. It loops over those that finish at once, as cached ones do, to keep the stack short. */
-    private void work(List<Item> items, List<CompletableFuture<Answer>> answers, AtomicInteger next) {
+    private void work() {
         for (int i = next.getAndIncrement(); i < items.size() && !response.isDone(); i = next.getAndIncrement()) {
             CompletableFuture<Answer> answer = start(items.get(i));
             Cancellable.cancelWhenDone(response, answer);
             Cancellable.forward(answer, answers.get(i));
             if (!answer.isDone()) {
-                answer.whenComplete((_, _) -> work(items, answers, next));
+                answer.whenComplete((_, _) -> work());
                 return;
             }
         }
@@ -81,7 +89,7 @@ final class MultiSearch {
 
     private CompletableFuture<Answer> start(Item item) {
         try {
-            return Cancellable.map(searches.answer(item.parameters(), item.body(), false), answer -> {
+            return Cancellable.map(item.source().get(), answer -> {
                 MemoryShares.ofThisProcess()
                         .requireRoomForAnswer(
                                 heldBytes.addAndGet(answer.gathered().sizeBytes()));
@@ -92,83 +100,27 @@ final class MultiSearch {
         }
     }
 
-    private List<Item> parse() {
-        SearchBody.requireSmall(request.requiredBody());
-        Deque<String> lines = new String(request.body(), StandardCharsets.UTF_8)
-                .lines()
-                .collect(Collectors.toCollection(ArrayDeque::new));
-        List<Item> items = new ArrayList<>();
-        while (!lines.isEmpty()) {
-            String header = lines.remove();
-            while (!lines.isEmpty() && lines.element().isBlank()) lines.remove();
-            // A blank line is an empty header only before a body; before another header it is just a blank line.
-            if (header.isBlank() && (lines.isEmpty() || isHeader(lines))) continue;
-            if (lines.isEmpty())
-                throw SluiceException.illegalArgument("the last header of the msearch has no body after it");
-            if (items.size() == MAX_SEARCHES)
-                throw SluiceException.illegalArgument("an msearch may hold at most " + MAX_SEARCHES + " searches");
-            SearchParameters parameters = new SearchParameters(new RestRequest(
-                    request.method(), withHeader(header), lines.remove().getBytes(StandardCharsets.UTF_8)));
-            SearchBody body = searches.body(parameters, false);
-            parameters.style(body.request(), false);
-            items.add(new Item(parameters, body));
-        }
-        if (items.isEmpty()) throw SluiceException.invalid("no requests added");
-        return items;
-    }
-
-    /** Whether the next line is a header. An empty object may be either, and is one if the lines then pair up. */
-    private static boolean isHeader(Deque<String> lines) {
-        JsonNode next = Json.parse(lines.element().getBytes(StandardCharsets.UTF_8));
-        if (next.isEmpty())
-            return lines.stream().filter(line -> !line.isBlank()).count() % 2 == 0;
-        return next.propertyStream().map(Map.Entry::getKey).anyMatch(key -> !key.equals("timeout") && isHeaderKey(key));
-    }
-
-    private static boolean isHeaderKey(String key) {
-        return key.equals("index") || SearchParameters.PER_SEARCH.contains(key);
-    }
-
-    private Map<String, String> withHeader(String line) {
-        Map<String, String> parameters = new HashMap<>(request.params());
-        if (line.isBlank()) return parameters;
-        JsonNode header = Json.parse(line.getBytes(StandardCharsets.UTF_8));
-        if (!header.isObject()) throw SluiceException.parsing("an msearch header must be a JSON object");
-        header.forEachEntry((key, value) -> {
-            if (!isHeaderKey(key) || Options.oneOrMany(value).stream().anyMatch(JsonNode::isContainerNode)) {
-                throw SluiceException.illegalArgument(
-                        "key [" + key + "] is not supported in the metadata section, or its value is not");
-            }
-            if (!value.isNull())
-                parameters.put(
-                        key,
-                        Options.oneOrMany(value).stream().map(JsonNode::asText).collect(Collectors.joining(",")));
-        });
-        return parameters;
-    }
-
-    /** All are rendered at the end, so that one that grew too old while it waited for the others fails alone. */
-    private RestResponse render(List<CompletableFuture<Answer>> answers) {
-        List<Runnable> lastChecks = new ArrayList<>();
+    private RestResponse render() {
+        Map<Integer, Answer.AgeLimit> limits = new HashMap<>();
         try {
             JsonOutput out = new JsonOutput(1_024);
             out.json().writeStartObject();
             out.json().writeNumberField("took", started.ageMillis());
             out.json().writeArrayFieldStart("responses");
-            for (CompletableFuture<Answer> answer : answers) out.raw(render(answer, lastChecks));
+            for (int i = 0; i < answers.size(); i++) out.raw(render(i, limits));
             out.json().writeEndArray();
             out.json().writeEndObject();
-            return RestResponse.json(200, out.finish()).withLastCheck(() -> lastChecks.forEach(Runnable::run));
+            return RestResponse.json(200, out.finish()).withLastCheck(() -> replaceOutdated(limits));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private byte[] render(CompletableFuture<Answer> answer, List<Runnable> lastChecks) {
+    private byte[] render(int i, Map<Integer, Answer.AgeLimit> limits) {
         if (response.isDone()) throw new CancellationException();
         try {
-            Answer.Rendered rendered = answer.join().render();
-            lastChecks.add(rendered.lastCheck());
+            Answer.Rendered rendered = answers.get(i).join().render();
+            limits.put(i, rendered.limit());
             // The status takes the place of the closing brace.
             byte[] item = Arrays.copyOf(rendered.body(), rendered.body().length - 1 + STATUS_OK.length);
             System.arraycopy(STATUS_OK, 0, item, rendered.body().length - 1, STATUS_OK.length);
@@ -176,5 +128,18 @@ final class MultiSearch {
         } catch (RuntimeException e) {
             return Json.toBytes(Errors.body(Errors.explain(e)));
         }
+    }
+
+    private @Nullable CompletableFuture<RestResponse> replaceOutdated(Map<Integer, Answer.AgeLimit> limits) {
+        List<Item> again = new ArrayList<>();
+        boolean anyOutdated = false;
+        for (int i = 0; i < items.size(); i++) {
+            RetriedSearch search = items.get(i).search();
+            CompletableFuture<Answer> answer = answers.get(i);
+            SluiceException tooOld = limits.containsKey(i) ? limits.get(i).passed() : null;
+            anyOutdated |= tooOld != null;
+            again.add(new Item(search, () -> tooOld == null ? answer : search.insteadOf(answer.join(), tooOld)));
+        }
+        return anyOutdated ? new MultiSearch(again, atOnce, started).run() : null;
     }
 }

@@ -1,13 +1,11 @@
 package io.sluice.rest.search;
 
-import io.sluice.common.Cancellable;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.Sources;
 import io.sluice.search.SearchService;
-import io.sluice.search.answer.Answer;
 import io.sluice.search.request.SearchBody;
 import io.sluice.security.Role;
 import java.util.ArrayList;
@@ -50,24 +48,18 @@ public final class SearchEndpoints {
                 .params("max_concurrent_searches")
                 .body()
                 .shedUnless(searches.service()::admits)
-                .to(request -> new MultiSearch(searches, request).run()));
+                .to(request -> MultiSearch.run(searches, request)));
         return routes;
     }
 
     private CompletableFuture<RestResponse> search(RestRequest request) {
         SearchParameters parameters = new SearchParameters(request);
-        if (request.has("scroll")) return Cancellable.map(fixedViews.openScroll(parameters), SearchEndpoints::respond);
-        return Cancellable.map(
-                searches.answer(parameters, searches.body(parameters, false), false), SearchEndpoints::respond);
+        if (request.has("scroll")) return fixedViews.openScroll(parameters);
+        return searches.of(parameters, searches.body(parameters, false), false).respond();
     }
 
     private CompletableFuture<RestResponse> count(RestRequest request) {
         SearchBody body = searches.service().bodies().parse(BodyParameters.forCount(request));
-        return Cancellable.map(searches.answer(new SearchParameters(request), body, true), SearchEndpoints::respond);
-    }
-
-    private static RestResponse respond(Answer answer) {
-        Answer.Rendered rendered = answer.render();
-        return RestResponse.json(200, rendered.body()).withLastCheck(rendered.lastCheck());
+        return searches.of(new SearchParameters(request), body, true).respond();
     }
 }

@@ -2,7 +2,6 @@ package io.sluice.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.IndexMetadata;
-import io.sluice.common.Cancellable;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Token;
@@ -12,8 +11,8 @@ import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.Sources;
+import io.sluice.runtime.Moment;
 import io.sluice.search.SearchService;
-import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.gather.Preference;
 import io.sluice.search.gather.Search;
@@ -49,12 +48,19 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                 .parse(BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
     }
 
-    CompletableFuture<Answer> answer(SearchParameters parameters, SearchBody body, boolean countOnly) {
+    RetriedSearch of(SearchParameters parameters, SearchBody body, boolean countOnly) {
         AnswerStyle style = parameters.style(body.request(), countOnly);
+        return new RetriedSearch(
+                this, parameters, body, search -> service.answers().to(search, style));
+    }
+
+    CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body, Moment started) {
+        if (!body.lookups().isEmpty())
+            return lookUpTerms(body).thenCompose(filled -> resolve(parameters, filled, started));
         SearchRequest.PointInTime pointInTime = body.request().pointInTime();
-        return Cancellable.then(
-                pointInTime == null ? resolve(parameters, body) : inPointInTime(parameters, body, pointInTime),
-                search -> service.answers().to(search, style));
+        return pointInTime == null
+                ? inIndices(parameters, body, started)
+                : inPointInTime(parameters, body, pointInTime, started);
     }
 
     /** One node fetches the values, so every shard filters by the same ones. */
@@ -69,8 +75,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                         lookup -> Objects.requireNonNull(documents.get(lookup)).join()));
     }
 
-    CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body) {
-        if (!body.lookups().isEmpty()) return lookUpTerms(body).thenCompose(filled -> resolve(parameters, filled));
+    private CompletableFuture<Search> inIndices(SearchParameters parameters, SearchBody body, Moment started) {
         RestRequest request = parameters.request();
         if (body.request().sort().stream().anyMatch(SortKey::isShardDoc))
             throw SluiceException.invalid(
@@ -81,14 +86,12 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
         return resolver.resolve(IndexExpression.of(request), maxStaleness).thenApply(targets -> {
             for (IndexTarget target : targets) requireWindow(body.request(), target.index());
             List<ShardRef> shards = shards(targets, request.list("routing"), preference, token);
-            return search(parameters, body, shards, preference, maxStaleness.toMillis(), null);
+            return search(parameters, body, shards, preference, maxStaleness.toMillis(), null, started);
         });
     }
 
     private CompletableFuture<Search> inPointInTime(
-            SearchParameters parameters, SearchBody body, SearchRequest.PointInTime pointInTime) {
-        if (!body.lookups().isEmpty())
-            return lookUpTerms(body).thenCompose(filled -> inPointInTime(parameters, filled, pointInTime));
+            SearchParameters parameters, SearchBody body, SearchRequest.PointInTime pointInTime, Moment started) {
         for (String name : List.of("index", "routing", "preference", "max_staleness")) {
             if (parameters.request().has(name))
                 throw SluiceException.invalid(
@@ -106,7 +109,14 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                             .distinct()
                             .forEach(uuid -> requireWindow(
                                     body.request(), resolver.cached().byUuid(uuid)));
-                    return search(parameters, body, pinned.shards(), Preference.DEFAULT, Task.ANY_AGE, pinned.lease());
+                    return search(
+                            parameters,
+                            body,
+                            pinned.shards(),
+                            Preference.DEFAULT,
+                            Task.ANY_AGE,
+                            pinned.lease(),
+                            started);
                 });
     }
 
@@ -116,7 +126,8 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
             List<ShardRef> shards,
             Preference preference,
             long maxAgeMillis,
-            Task.@Nullable Lease lease) {
+            Task.@Nullable Lease lease,
+            Moment started) {
         Task task = new Task(
                 body,
                 System.currentTimeMillis(),
@@ -125,7 +136,8 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                 lease,
                 null,
                 isMixed(body.request(), shards));
-        return new Search(task, shards, preference, parameters.allowPartial(), parameters.timeout(body.request()));
+        return new Search(
+                task, shards, preference, parameters.allowPartial(), parameters.timeout(body.request()), started);
     }
 
     private boolean isMixed(SearchRequest request, List<ShardRef> shards) {

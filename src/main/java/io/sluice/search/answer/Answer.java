@@ -7,7 +7,6 @@ import io.sluice.common.Json;
 import io.sluice.common.SluiceException;
 import io.sluice.common.Token;
 import io.sluice.mapping.Schema;
-import io.sluice.runtime.Moment;
 import io.sluice.search.aggregation.Bucket;
 import io.sluice.search.aggregation.Output;
 import io.sluice.search.aggregation.Workspace;
@@ -38,26 +37,30 @@ public record Answer(
         AnswerStyle style,
         List<Schema> schemas,
         Freshness catalog,
-        Moment started,
         @Nullable String scrollId) {
     /** {@code staleness_millis} allows this long for the answer to leave. */
     private static final long LEAVING_MILLIS = 1_000;
 
-    /** The last check throws a 503 if the answer has grown too old. Run it just before the bytes leave. */
-    public record Rendered(byte[] body, Runnable lastCheck) {}
+    public record Rendered(byte[] body, AgeLimit limit) {}
+
+    /** How old a rendered answer may grow. */
+    public interface AgeLimit {
+        /** A 503 if it is now too old to be sent, or null. Ask just before the bytes leave. */
+        @Nullable
+        SluiceException passed();
+    }
 
     /** The total is that of the scroll's first page. */
     public Answer asScrollPage(String id, long total) {
-        return new Answer(search, gathered.withTotal(total), style, schemas, catalog, started, id);
+        return new Answer(search, gathered.withTotal(total), style, schemas, catalog, id);
     }
 
     public Rendered render() {
         long limitMillis = style.staleness()
                 ? Math.min(search.task().maxAgeMillis(), oldestMillis() + LEAVING_MILLIS)
                 : search.task().maxAgeMillis();
-        requireFresh(limitMillis);
         try {
-            return new Rendered(write(limitMillis), () -> requireFresh(limitMillis));
+            return new Rendered(write(limitMillis), () -> tooOld(limitMillis));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -70,18 +73,16 @@ public record Answer(
                 .orElse(0);
     }
 
-    private void requireFresh(long limitMillis) {
-        SluiceException tooOld = gathered.tooOld(limitMillis);
-        if (tooOld != null) throw tooOld;
-        long catalogMillis = catalog.ageMillis();
-        if (catalogMillis
-                > Math.max(CatalogService.MAX_AGE_MILLIS, search.task().maxAgeMillis())) {
-            throw new SluiceException(
-                    503,
-                    "cluster_block_exception",
-                    "this node last read the catalog of indices " + catalogMillis / 1000
-                            + " s ago, so an alias may have moved");
-        }
+    private @Nullable SluiceException tooOld(long limitMillis) {
+        SluiceException oldCopy = gathered.tooOld(limitMillis);
+        if (oldCopy != null) return oldCopy;
+        long ageMillis = catalog.ageMillis();
+        if (ageMillis <= Math.max(CatalogService.MAX_AGE_MILLIS, search.task().maxAgeMillis())) return null;
+        return new SluiceException(
+                503,
+                "cluster_block_exception",
+                "this node last read the catalog of indices " + ageMillis / 1000
+                        + " s ago, so an alias may have moved");
     }
 
     private byte[] write(long limitMillis) throws IOException {
@@ -93,7 +94,7 @@ public record Answer(
         if (request.pointInTime() != null)
             json.writeStringField("pit_id", request.pointInTime().id());
         if (style.countOnly()) json.writeNumberField("count", gathered.total());
-        else json.writeNumberField("took", started.ageMillis());
+        else json.writeNumberField("took", search.started().ageMillis());
         if (!style.countOnly() || gathered.timedOut()) json.writeBooleanField("timed_out", gathered.timedOut());
         writeShards(json);
         if (!style.countOnly()) writeHits(request, out);

@@ -7,8 +7,6 @@ import io.sluice.common.Cancellable;
 import io.sluice.common.SluiceException;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
-import io.sluice.runtime.Clock;
-import io.sluice.runtime.Moment;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Search;
@@ -36,11 +34,10 @@ public final class Answers {
 
     /** Cancelling the future stops the search. */
     public CompletableFuture<Answer> to(Search search, AnswerStyle style) {
-        Moment started = Moment.now(Clock.SYSTEM);
         boolean fixed = !search.shards().isEmpty() && search.shards().getFirst().pin() != null;
         Freshness catalogAge = fixed ? () -> 0 : catalog.freshness();
         return Cancellable.then(gatherer.gather(search), gathered -> {
-            Answer answer = new Answer(search, gathered, style, schemasOf(gathered), catalogAge, started, null);
+            Answer answer = new Answer(search, gathered, style, schemasOf(gathered), catalogAge, null);
             return gathered.sizeBytes() <= MAX_INLINE_BYTES
                     ? CompletableFuture.completedFuture(answer)
                     : costly.submit(_ -> answer, () -> {});

@@ -17,6 +17,7 @@ import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,8 +47,6 @@ public final class FixedViews {
         SCROLL,
         POINT_IN_TIME
     }
-
-    public record Opened(String id, Answer first) {}
 
     public record Description(String id, long createdMillis, long keepAliveMillis) {}
 
@@ -107,18 +106,25 @@ public final class FixedViews {
         return new Task.Lease(id, keepAliveMillis + LEASE_MARGIN_MILLIS);
     }
 
+    /** The id of the view that {@link #open} made with this answer. */
+    public static String idOf(Answer first) {
+        return Objects.requireNonNull(first.search().task().lease()).id();
+    }
+
     /** Runs the search, and keeps the views that answered it. */
-    public CompletableFuture<Opened> open(Kind kind, Search search, AnswerStyle style, long keepAliveMillis) {
+    public CompletableFuture<Answer> open(Kind kind, Search search, AnswerStyle style, long keepAliveMillis) {
         if (opening.incrementAndGet() + open.size() > MAX_OPEN) {
             opening.decrementAndGet();
             throw SluiceException.rejected("this node has " + MAX_OPEN
                     + " scrolls and points in time open already. Delete those that are finished.");
         }
         String id = ViewId.random(cluster.localNode()).toString();
-        CompletableFuture<Opened> opened =
+        CompletableFuture<Answer> opened =
                 Cancellable.map(answers.to(search.under(lease(id, keepAliveMillis)), style), first -> {
                     open.put(id, new OpenView(id, kind, first, keepAliveMillis));
-                    return new Opened(id, first);
+                    return kind == Kind.SCROLL
+                            ? first.asScrollPage(id, first.gathered().total())
+                            : first;
                 });
         opened.whenComplete((_, failure) -> {
             opening.decrementAndGet();

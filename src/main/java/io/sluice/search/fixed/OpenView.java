@@ -2,6 +2,8 @@ package io.sluice.search.fixed;
 
 import io.sluice.common.Cancellable;
 import io.sluice.common.SluiceException;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.answer.Answers;
@@ -76,7 +78,8 @@ final class OpenView {
 
     /** The scroll moves on only if the page is made, so a page that fails can be asked for again. */
     CompletableFuture<byte[]> nextPage(Answers answers, long newKeepAliveMillis, boolean totalAsInt) {
-        Search search = new Search(startPage(newKeepAliveMillis), shards, Preference.DEFAULT, false, timeout);
+        Search search = new Search(
+                startPage(newKeepAliveMillis), shards, Preference.DEFAULT, false, timeout, Moment.now(Clock.SYSTEM));
         CompletableFuture<Answer> answer = answers.to(search, style.withTotalAsInt(totalAsInt));
         CompletableFuture<byte[]> page = new CompletableFuture<>();
         Cancellable.cancelWhenDone(page, answer);

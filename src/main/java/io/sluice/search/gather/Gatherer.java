@@ -1,10 +1,12 @@
 package io.sluice.search.gather;
 
+import io.sluice.catalog.CatalogService;
 import io.sluice.common.Cancellable;
 import io.sluice.common.Failures;
 import io.sluice.common.SluiceException;
 import io.sluice.runtime.Moment;
 import io.sluice.search.message.Hit;
+import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.Matches;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.request.SearchRequest;
@@ -28,11 +30,13 @@ public final class Gatherer {
 
     private final CopyChooser chooser;
     private final Peers peers;
+    private final CatalogService catalog;
     private final AtomicInteger underWay = new AtomicInteger();
 
-    public Gatherer(CopyChooser chooser, Peers peers) {
+    public Gatherer(CopyChooser chooser, Peers peers, CatalogService catalog) {
         this.chooser = chooser;
         this.peers = peers;
+        this.catalog = catalog;
     }
 
     /** Cancelling the future stops the work on every node. */
@@ -81,6 +85,13 @@ public final class Gatherer {
         return new Gathered(best.total(), best.maxScore(), page, aggregations, sources, missing, timedOut);
     }
 
+    private static List<Target> failed(List<Part> parts) {
+        return parts.stream()
+                .filter(Part.Failed.class::isInstance)
+                .map(part -> ((Part.Failed) part).target())
+                .toList();
+    }
+
     /** One search, through however many rounds. Each round starts afresh, so no answer mixes two views of a shard. */
     private final class Run {
         private final Search search;
@@ -92,7 +103,7 @@ public final class Gatherer {
 
         Run(Search search) {
             this.search = search;
-            this.deadlineNanos = startNanos + search.timeout().toNanos();
+            this.deadlineNanos = startNanos + search.timeLeft().toNanos();
         }
 
         void query() {
@@ -103,7 +114,9 @@ public final class Gatherer {
         }
 
         private void queried(List<Part> parts) {
-            if (worthWaiting(parts)) {
+            List<Target> failed = failed(parts);
+            failed.forEach(this::requireIndex);
+            if (worthWaiting(failed)) {
                 SOON.execute(this::query);
             } else if (!fullCounts && countedTooFew(parts)) {
                 fullCounts = true;
@@ -111,7 +124,7 @@ public final class Gatherer {
             } else {
                 step(
                         FetchRound.run(search, merge(search, parts), peers, deadlineNanos),
-                        this::fetched,
+                        result::complete,
                         this::startOver);
             }
         }
@@ -131,24 +144,19 @@ public final class Gatherer {
                     && total <= search.task().body().request().countLimit();
         }
 
-        private boolean worthWaiting(List<Part> parts) {
-            List<Target> failed = parts.stream()
-                    .filter(Part.Failed.class::isInstance)
-                    .map(part -> ((Part.Failed) part).target())
-                    .toList();
+        /** No copy of a deleted index will come. */
+        private void requireIndex(Target target) {
+            IndexRef index = target.shard().index();
+            if (catalog.current().byUuid(index.uuid()) == null) throw SluiceException.indexNotFound(index.name());
+        }
+
+        private boolean worthWaiting(List<Target> failed) {
             return !failed.isEmpty()
                     && !search.preference().exact()
                     && !search.allowPartial()
                     && !result.isDone()
-                    && System.nanoTime() - startNanos
-                            < Math.min(PATIENCE_NANOS, search.timeout().toNanos())
+                    && System.nanoTime() - startNanos < Math.min(PATIENCE_NANOS, deadlineNanos - startNanos)
                     && failed.stream().allMatch(Target::mayComeSoon);
-        }
-
-        private void fetched(Gathered gathered) {
-            SluiceException tooOld = gathered.tooOld(search.task().maxAgeMillis());
-            if (tooOld == null) result.complete(gathered);
-            else startOver(tooOld);
         }
 
         private void startOver(Throwable failure) {

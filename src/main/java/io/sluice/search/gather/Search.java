@@ -1,5 +1,6 @@
 package io.sluice.search.gather;
 
+import io.sluice.runtime.Moment;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import io.sluice.search.request.SearchRequest;
@@ -10,8 +11,15 @@ import java.util.List;
  * A search with its indices and routing resolved.
  *
  * @param shards each at the position of its rank
+ * @param started when its first try began, from which the timeout counts
  */
-public record Search(Task task, List<ShardRef> shards, Preference preference, boolean allowPartial, Duration timeout) {
+public record Search(
+        Task task,
+        List<ShardRef> shards,
+        Preference preference,
+        boolean allowPartial,
+        Duration timeout,
+        Moment started) {
     /** A search of more shards than this is costly. */
     public static final int MAX_NARROW_SHARDS = 4;
 
@@ -19,6 +27,10 @@ public record Search(Task task, List<ShardRef> shards, Preference preference, bo
 
     /** A call may count this many times its even share of the matches that the request counts. */
     private static final int UNEVENNESS = 4;
+
+    public Duration timeLeft() {
+        return timeout.minusMillis(started.ageMillis());
+    }
 
     /** Whether it calls so many nodes that the slowest decides, and each holds a small share of its matches. */
     boolean spread() {
@@ -44,6 +56,7 @@ public record Search(Task task, List<ShardRef> shards, Preference preference, bo
                 shards,
                 preference,
                 false,
-                timeout);
+                timeout,
+                started);
     }
 }

@@ -7,6 +7,8 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.common.ShardId;
 import io.sluice.index.LocalCopies;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
@@ -37,7 +39,13 @@ class CopyChooserTest implements ClusterView, LocalCopies {
 
     private String chosen(String preference, long queueMillis) {
         Task task = new Task(new SearchBody(new byte[0]), 0, Freshness.LIMIT_MILLIS, false, null, null);
-        Search search = new Search(task, List.of(shard), Preference.parse(preference), false, Duration.ofMinutes(1));
+        Search search = new Search(
+                task,
+                List.of(shard),
+                Preference.parse(preference),
+                false,
+                Duration.ofMinutes(1),
+                Moment.now(Clock.SYSTEM));
         return new CopyChooser(this, this, peers, () -> queueMillis * MILLI)
                 .choose(Target.of(shard), search, _ -> 0)
                 .peer()
