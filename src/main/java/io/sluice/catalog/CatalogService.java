@@ -38,6 +38,6 @@ public interface CatalogService {
     /** The listener runs after each new catalog, and must not block. */
     void onChange(Consumer<Catalog> listener);
 
-    /** The stored catalog, and whether every live node confirmed that it has it. */
-    record Change(Catalog catalog, boolean acknowledged) {}
+    /** A change that is stored, and whether every live node confirmed that it has it. */
+    record Change(boolean acknowledged) {}
 }

@@ -114,13 +114,11 @@ public final class SharedCatalog implements CatalogService {
     }
 
     private Change apply(UnaryOperator<Catalog> change) {
-        CatalogObject result = stored.update(change);
-        byte[] message = result.encode();
+        byte[] message = stored.update(change).encode();
         Audience nodes = audience.get();
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
         fibers.waitFor(Broadcast.call(transport, nodes.absent(), CHANGED, message), ABSENT_PATIENCE_MILLIS);
-        return new Change(
-                result.catalog(), fibers.await(live).size() == nodes.live().size());
+        return new Change(fibers.await(live).size() == nodes.live().size());
     }
 
     /** What callers do next may take long, and must not hold up the protocol. */

@@ -1,10 +1,11 @@
 package io.sluice.common;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.util.Objects;
@@ -29,16 +30,17 @@ public final class LowPriority {
     private LowPriority() {}
 
     public static void forThisThread() {
-        if (LINUX) lower(THIS_THREAD, NICER_BY);
+        lower(THIS_THREAD, NICER_BY);
     }
 
-    /** A thread for each task. They yield even to those that have called {@link #forThisThread}. */
+    /** A thread for each task, with the priority of {@link #forThisThread}. */
+    public static Executor threads(String name) {
+        return pool(name, NICER_BY);
+    }
+
+    /** A thread for each task. They yield even to those of {@link #threads}. */
     public static Executor backgroundThreads(String name) {
-        ThreadFactory factory = Thread.ofPlatform().daemon().name(name, 0).factory();
-        return Executors.newCachedThreadPool(work -> factory.newThread(() -> {
-            if (LINUX) lower(THIS_THREAD, 2 * NICER_BY);
-            work.run();
-        }));
+        return pool(name, 2 * NICER_BY);
     }
 
     /**
@@ -57,22 +59,37 @@ public final class LowPriority {
         }
     }
 
+    private static Executor pool(String name, int nicerBy) {
+        ThreadFactory factory = Thread.ofPlatform().daemon().name(name, 0).factory();
+        return Executors.newCachedThreadPool(work -> factory.newThread(() -> {
+            lower(THIS_THREAD, nicerBy);
+            work.run();
+        }));
+    }
+
     private static void lower(int thread, int nicerBy) {
-        ValueLayout number = ValueLayout.JAVA_INT;
+        if (!LINUX) return;
         try {
             // Measured from the first thread, since a new thread starts with the value of the one that made it.
-            int usual = (int) function("getpriority", FunctionDescriptor.of(number, number, number))
-                    .invokeExact(PRIO_PROCESS, (int) ProcessHandle.current().pid());
-            function("setpriority", FunctionDescriptor.ofVoid(number, number, number))
-                    .invokeExact(PRIO_PROCESS, thread, usual + nicerBy);
+            int usual = (int) Libc.GET_PRIORITY.invokeExact(
+                    PRIO_PROCESS, (int) ProcessHandle.current().pid());
+            Libc.SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, usual + nicerBy);
         } catch (Throwable e) {
             LoggerFactory.getLogger(LowPriority.class).warn("cannot lower the priority of a thread", e);
         }
     }
 
-    @SuppressWarnings("restricted")
-    private static MethodHandle function(String name, FunctionDescriptor signature) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    /** A class of its own, so that it is linked once, and only on Linux. */
+    private static final class Libc {
+        static final MethodHandle GET_PRIORITY =
+                function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+        static final MethodHandle SET_PRIORITY =
+                function("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+
+        @SuppressWarnings("restricted")
+        private static MethodHandle function(String name, FunctionDescriptor signature) {
+            Linker linker = Linker.nativeLinker();
+            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+        }
     }
 }

@@ -32,8 +32,6 @@ public record StoreSettings(
     /** Every member's URL in order, this process's place among them, and the PEM certificates that vouch for them. */
     public record Group(
             List<URI> members, int index, @Nullable Path trustedCa) {
-        public static final Group ALONE = new Group(List.of(), 0, null);
-
         public Group {
             if (index < 0 || index >= Math.max(1, members.size())) {
                 throw new IllegalArgumentException(

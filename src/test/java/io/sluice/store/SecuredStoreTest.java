@@ -148,7 +148,7 @@ class SecuredStoreTest extends BlobStoreContract {
                 null,
                 credentials,
                 files,
-                StoreSettings.Group.ALONE);
+                TestStore.ALONE);
     }
 
     private static BlobStore client(StoreCredentials credentials, Path trustedCa) {

@@ -33,6 +33,8 @@ import java.util.stream.IntStream;
 
 /** A store, or a group of them, in this JVM, with its clients and admin calls. */
 public final class TestStore implements Closeable {
+    static final StoreSettings.Group ALONE = new StoreSettings.Group(List.of(), 0, null);
+
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -79,7 +81,7 @@ public final class TestStore implements Closeable {
                 new StoreSettings.JournalSettings(journal, true),
                 null,
                 null,
-                StoreSettings.Group.ALONE);
+                ALONE);
     }
 
     static Kind failureOf(CompletableFuture<?> request) {
@@ -156,6 +158,6 @@ public final class TestStore implements Closeable {
                 null,
                 null,
                 null,
-                StoreSettings.Group.ALONE);
+                ALONE);
     }
 }

@@ -55,7 +55,7 @@ public final class FakeCatalog implements CatalogService {
     @Override
     public synchronized CompletableFuture<Change> update(UnaryOperator<Catalog> change) {
         current = change.apply(current);
-        return CompletableFuture.completedFuture(new Change(current, true));
+        return CompletableFuture.completedFuture(new Change(true));
     }
 
     @Override

@@ -83,10 +83,8 @@ public final class ServerSampler {
         Map<String, Long> totals = new HashMap<>();
         totals.put("requests", stats.path("requests").asLong());
         totals.put("throttled", stats.path("throttled").asLong());
-        for (JsonNode client : stats.path("clients")) {
-            totals.merge("bytes_up", client.path("bytesIn").asLong(), Long::sum);
-            totals.merge("bytes_down", client.path("bytesOut").asLong(), Long::sum);
-        }
+        totals.put("bytes_up", stats.path("bytesIn").asLong());
+        totals.put("bytes_down", stats.path("bytesOut").asLong());
         stats.path("kinds")
                 .forEachEntry((kind, figures) ->
                         totals.put(kind, figures.path("requests").asLong()));

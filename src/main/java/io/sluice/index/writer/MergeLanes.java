@@ -4,7 +4,6 @@ import io.sluice.common.LowPriority;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -16,8 +15,7 @@ public final class MergeLanes {
     private static final long MEDIUM_BYTES = 512L << 20;
 
     /** Its threads end when idle. It has one for each slot in use and one for each merge that is held. */
-    private final Executor threads = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("merge-", 0).factory());
+    private final Executor threads = LowPriority.threads("merge-");
 
     private final Lane small;
     private final Lane medium;
@@ -61,7 +59,6 @@ public final class MergeLanes {
         private void start() {
             holdsSlot.set(true);
             threads.execute(() -> {
-                LowPriority.forThisThread();
                 try {
                     merge.run();
                 } finally {

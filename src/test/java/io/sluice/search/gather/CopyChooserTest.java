@@ -3,7 +3,7 @@ package io.sluice.search.gather;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.common.ShardId;
 import io.sluice.index.LocalCopies;
@@ -18,23 +18,24 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The node {@code here} has a replica of the only shard, and so has {@code other}. */
-class CopyChooserTest implements ClusterView, LocalCopies {
+class CopyChooserTest implements LocalCopies {
     private static final long MILLI = 1_000_000;
 
     private final ShardRef shard = new ShardRef(new IndexRef("items", "uuid", 1, null), 0, 0, -1, null);
     private final Layout layout = new Layout(1, 1, "primary", new TreeMap<>(), new TreeMap<>());
-    private final Peers peers = new Peers(this, null, null, null, new SimpleMeterRegistry());
+    private final FakeView view = new FakeView("here");
+    private final Peers peers = new Peers(view, null, null, null, new SimpleMeterRegistry());
 
     CopyChooserTest() {
         layout.shards()
                 .put(shard.id(), new Layout.Assignment("primary", 0, false, List.of("here", "other"), List.of()));
         for (String name : List.of("primary", "here", "other"))
             layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false));
+        view.accept(layout);
     }
 
     private String chosen(String preference, long queueMillis) {
@@ -46,7 +47,7 @@ class CopyChooserTest implements ClusterView, LocalCopies {
                 false,
                 Duration.ofMinutes(1),
                 Moment.now(Clock.SYSTEM));
-        return new CopyChooser(this, this, peers, () -> queueMillis * MILLI)
+        return new CopyChooser(view, this, peers, () -> queueMillis * MILLI)
                 .choose(Target.of(shard), search, _ -> 0)
                 .peer()
                 .name;
@@ -106,19 +107,6 @@ class CopyChooserTest implements ClusterView, LocalCopies {
                         false,
                         System.nanoTime() + Duration.ofSeconds(5).toNanos());
     }
-
-    @Override
-    public String localNode() {
-        return "here";
-    }
-
-    @Override
-    public Layout layout() {
-        return layout;
-    }
-
-    @Override
-    public void onChange(Consumer<Layout> listener) {}
 
     @Override
     public Freshness freshness(ShardId id) {
