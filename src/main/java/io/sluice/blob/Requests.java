@@ -10,8 +10,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Store operations that end with a definite outcome, however many tries that takes. For fibers only. */
@@ -102,14 +104,23 @@ public final class Requests {
      * differ from anything that the key held before.
      */
     public Outcome write(String key, byte[] bytes, Condition condition) {
+        CompletableFuture<String> accepted = new CompletableFuture<>();
+        Function<BlobStore, CompletableFuture<String>> put = store -> {
+            CompletableFuture<String> sent = store.put(key, Body.of(bytes), condition);
+            var _ = sent.thenAccept(accepted::complete);
+            return sent;
+        };
         while (true) {
             try {
-                return new Outcome.Won(
-                        sender.send(bytes.length, hedging, store -> store.put(key, Body.of(bytes), condition)));
+                return new Outcome.Won(sender.send(bytes.length, hedging, put));
             } catch (BlobException e) {
                 if (e.kind() != BlobException.Kind.CONDITION_FAILED) throw e;
             }
-            Blob stored = get(key);
+            // A hedge is refused if the first try has landed, and that try's reply may still beat the read.
+            CompletableFuture<Optional<Blob>> readBack = fibers.supply(() -> Optional.ofNullable(get(key)));
+            fibers.waitFor(CompletableFuture.anyOf(accepted, readBack), Fibers.FOREVER);
+            if (accepted.isDone()) return new Outcome.Won(accepted.join());
+            Blob stored = fibers.await(readBack).orElse(null);
             if (stored == null) continue;
             if (Arrays.equals(stored.bytes(), bytes)) return new Outcome.Won(stored.etag());
             if (!condition.equals(new Condition.Matches(stored.etag()))) return new Outcome.Lost(stored);
