@@ -26,7 +26,10 @@ final class Bucket {
 
     /** Uploads the writer's next capture. It fails if a name comes back with other bytes. */
     Snapshot publish(LuceneStorage storage, ShardWriter writer) throws IOException {
-        ShardWriter.Capture capture = writer.capture();
+        return publish(storage, writer.capture());
+    }
+
+    Snapshot publish(LuceneStorage storage, ShardWriter.Capture capture) throws IOException {
         try {
             for (IndexFile file : capture.files()) upload(storage, file);
         } finally {

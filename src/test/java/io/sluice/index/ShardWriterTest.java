@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.Term;
@@ -64,6 +66,33 @@ class ShardWriterTest extends ShardTestBase {
                 .isEqualTo(new StoredDocument("é/1", null, 7, 8, 9, new byte[0]));
         writer.flush();
         assertThat(writer.lookup("é/1", true)).isNull();
+    }
+
+    @Test
+    void writesAndLookupsGoOnDuringACaptureAndStayOutOfIt() throws IOException {
+        putRange(0, 2, "old");
+        refresh();
+        putRange(2, 4, "old");
+        FutureTask<Void> meanwhile = new FutureTask<>(() -> {
+            assertThat(writer.lookup("item0", false)).isNotNull();
+            assertThat(writer.lookup("item2", false)).as("not flushed yet").isNull();
+            writer.delete("item0");
+            writer.delete("item2");
+            for (int item : new int[] {1, 3, 4}) putRange(item, item + 1, "new");
+            return null;
+        });
+
+        Snapshot snapshot = bucket.publish(primary, writer.capture(() -> {
+            Thread.ofPlatform().daemon().start(meanwhile);
+            assertThat(meanwhile).succeedsWithin(Duration.ofSeconds(30));
+        }));
+
+        latest = new CheckpointId(1, 2);
+        bucket.follow(replica, latest, snapshot);
+        assertThat(Shards.documents(replica))
+                .isEqualTo(Map.of("item0", "old", "item1", "old", "item2", "old", "item3", "old"));
+        refresh();
+        assertThat(Shards.documents(replica)).isEqualTo(Map.of("item1", "new", "item3", "new", "item4", "new"));
     }
 
     @Test

@@ -45,6 +45,9 @@ public final class ShardWriter implements Closeable {
     private final AtomicBoolean ended = new AtomicBoolean();
     private volatile boolean mergedSinceCapture;
 
+    /** Guards {@link #lookup} and the closing of its reader. It is not this writer's monitor, which a flush holds. */
+    private final Object lookupLock = new Object();
+
     private DirectoryReader reader;
     private IdLookup lookup;
     /** The last capture's files stay until the next, so that the copy beside this writer need not download them. */
@@ -93,6 +96,8 @@ public final class ShardWriter implements Closeable {
                 .setMergePolicy(ShardMerges.policy(home.maxSegmentBytes()))
                 .setMergeScheduler(merges)
                 .setMaxFullFlushMergeWaitMillis(0);
+        // Or a write that comes during a flush could be handed that flush.
+        config.setCheckPendingFlushUpdate(false);
         return config.setMergedSegmentWarmer(merges);
     }
 
@@ -140,14 +145,16 @@ public final class ShardWriter implements Closeable {
         }
     }
 
-    /** The document as of the last flush or capture, or null if there was none. */
-    public synchronized @Nullable StoredDocument lookup(String id, boolean withSource) throws IOException {
-        ensureOpen();
-        try {
-            return lookup.find(id, withSource);
-        } catch (IOException | RuntimeException | Error e) {
-            fail(e);
-            throw e;
+    /** The document as of the last flush or capture, or null if there was none. It does not wait for one under way. */
+    public @Nullable StoredDocument lookup(String id, boolean withSource) throws IOException {
+        synchronized (lookupLock) {
+            ensureOpen();
+            try {
+                return lookup.find(id, withSource);
+            } catch (IOException | RuntimeException | Error e) {
+                fail(e);
+                throw e;
+            }
         }
     }
 
@@ -160,7 +167,10 @@ public final class ShardWriter implements Closeable {
             DirectoryReader old = reader;
             reader = next;
             try (old) {
-                lookup = new IdLookup(segmentsOf(next), lookup);
+                IdLookup newer = new IdLookup(segmentsOf(next), lookup);
+                synchronized (lookupLock) {
+                    lookup = newer;
+                }
             }
         } catch (IOException | RuntimeException | Error e) {
             fail(e);
@@ -169,9 +179,21 @@ public final class ShardWriter implements Closeable {
     }
 
     /** Flushes, and describes the result. */
-    public synchronized Capture capture() throws IOException {
+    public Capture capture() throws IOException {
+        return capture(() -> {});
+    }
+
+    /**
+     * The same, for a caller that holds writes back so as to know exactly what the capture has.
+     *
+     * @param onCut runs on this thread, once or more, when later writes can no longer get into the capture. That is
+     *     before most of the flush.
+     */
+    public synchronized Capture capture(Runnable onCut) throws IOException {
         mergedSinceCapture = false;
-        flush();
+        // Lucene sets aside all the buffered documents and deletes before it writes the first file of a flush.
+        directory.watchCreations(onCut, this::flush);
+        onCut.run();
         try {
             List<SegmentReader> segments = segmentsOf(reader);
             ReaderState state = deletes.describe(segments);
@@ -261,7 +283,9 @@ public final class ShardWriter implements Closeable {
             if (closed) return;
             closed = true;
             abandonMerges();
-            IOUtils.close(reader, writer::rollback, directory, unpinLastCapture::run);
+            synchronized (lookupLock) {
+                IOUtils.close(reader, writer::rollback, directory, unpinLastCapture::run);
+            }
         }
     }
 

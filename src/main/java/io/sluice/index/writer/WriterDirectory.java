@@ -20,6 +20,7 @@ import org.apache.lucene.store.ByteBuffersIndexInput;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IORunnable;
 
 /**
  * One writer's view of the folder. It lists only the writer's own files, since an IndexWriter deletes whatever it
@@ -27,6 +28,8 @@ import org.apache.lucene.store.IndexOutput;
  * so parts of a compound file, Lucene's delete files, and the commit that the writer opens.
  */
 final class WriterDirectory extends FolderDirectory {
+    private static final ScopedValue<Runnable> BEFORE_CREATING = ScopedValue.newInstance();
+
     private final Set<String> pinned = ConcurrentHashMap.newKeySet();
     private final Map<String, byte[]> inMemory = new ConcurrentHashMap<>();
     private final AtomicLong nextTemporary = new AtomicLong();
@@ -34,6 +37,14 @@ final class WriterDirectory extends FolderDirectory {
 
     WriterDirectory(ShardFolder folder) {
         super(folder, false);
+    }
+
+    /** Does the work, and tells the listener before each file that it creates. Other threads' files do not count. */
+    void watchCreations(Runnable listener, IORunnable work) throws IOException {
+        ScopedValue.where(BEFORE_CREATING, listener).call(() -> {
+            work.run();
+            return true;
+        });
     }
 
     /** Makes a file of the folder one of the writer's. */
@@ -83,6 +94,7 @@ final class WriterDirectory extends FolderDirectory {
 
     @Override
     public IndexOutput createOutput(String name, IOContext context) throws IOException {
+        if (BEFORE_CREATING.isBound()) BEFORE_CREATING.get().run();
         if (pinned.contains(name) || inMemory.containsKey(name)) throw new FileAlreadyExistsException(name);
         return new SpillingOutput(this, name);
     }

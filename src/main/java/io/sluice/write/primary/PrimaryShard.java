@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * {@link #capture} and {@link #stop}. No answer leaves before the log proves that this was still the primary.
  */
 final class PrimaryShard implements Primary {
-    /** About 200 listings. More than that, as after a seller's feed, would keep writes waiting for tens of milliseconds. */
-    private static final long FLUSH_UNLOCKED_BYTES = 2 << 20;
-
     private static final long SEAL_CHECK_MILLIS = 2_000;
 
     private final long term;
@@ -272,26 +269,27 @@ final class PrimaryShard implements Primary {
         return dirty || writer.changedByMerges();
     }
 
+    /** Writes wait only until the capture's content is settled, and go on while it is flushed. */
     @Override
     public Capture capture() throws IOException {
-        // Writes go on during this flush, which leaves little for the one under the lock. It costs a second segment.
-        if (documents.unflushedBytes() > FLUSH_UNLOCKED_BYTES) documents.flush();
         lock.lock();
         try {
             if (torn) throw new IOException("the index holds part of a batch that is not in the log");
-            ShardWriter.Capture files = documents.capture();
             dirty = false;
+            byte[] writerState = ledger.writerState(now());
+            long lastSeqNo = ledger.maxSeqNo();
+            long mappingVersion = ledger.mappingVersion();
+            ShardWriter.Capture files = documents.capture(this::unlockIfHeld);
             return new Capture(
-                    new Snapshot(
-                            files.files(),
-                            files.readerState(),
-                            ledger.writerState(now()),
-                            ledger.maxSeqNo(),
-                            ledger.mappingVersion()),
+                    new Snapshot(files.files(), files.readerState(), writerState, lastSeqNo, mappingVersion),
                     files.release());
         } finally {
-            lock.unlock();
+            unlockIfHeld();
         }
+    }
+
+    private void unlockIfHeld() {
+        if (lock.isHeldByCurrentThread()) lock.unlock();
     }
 
     @Override

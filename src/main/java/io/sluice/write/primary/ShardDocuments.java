@@ -80,9 +80,10 @@ final class ShardDocuments {
         forgetThrough(covered);
     }
 
-    ShardWriter.Capture capture() throws IOException {
+    /** Nothing may be stored until {@code onCut} runs; see {@link ShardWriter#capture(Runnable)}. */
+    ShardWriter.Capture capture(Runnable onCut) throws IOException {
         long covered = lastSeqNo;
-        ShardWriter.Capture capture = writer.capture();
+        ShardWriter.Capture capture = writer.capture(onCut);
         forgetThrough(covered);
         return capture;
     }

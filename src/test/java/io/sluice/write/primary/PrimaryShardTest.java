@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.common.CorruptDataException;
 import io.sluice.index.ShardView;
+import io.sluice.index.document.MetadataFields;
 import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
@@ -21,8 +22,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.document.LongField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -180,6 +186,38 @@ class PrimaryShardTest {
             }
         } while (!writing.isDone());
         writing.join();
+    }
+
+    @Test
+    void aCaptureHoldsNoUpdateOrDeleteThatCameWhileItFlushed() throws Exception {
+        rig.write(index("counter", "{'price':0}"), index("round0", "{}"));
+        AtomicBoolean enough = new AtomicBoolean();
+        CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> {
+            for (int round = 1; !enough.get(); round++) {
+                List<String> outcomes = rig.write(
+                        delete("round" + (round - 1), Condition.NONE),
+                        update("counter", "{'price':" + round + "}"),
+                        index("round" + round, "{}"));
+                assertThat(outcomes.get(1)).startsWith("UPDATED v" + (round + 1) + " ");
+                rig.pass(DeleteMarkers.KEEP_MILLIS);
+            }
+        });
+        try {
+            for (int capture = 0; capture < 100; capture++) {
+                long rounds = rig.publish().maxSeqNo() / 3;
+                try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
+                    IndexSearcher searcher = new IndexSearcher(view.reader());
+                    assertThat(view.reader().numDocs()).isEqualTo(2);
+                    assertThat(searcher.count(new TermQuery(new Term(MetadataFields.ID, "round" + rounds))))
+                            .isOne();
+                    assertThat(searcher.count(LongField.newExactQuery("price", rounds)))
+                            .isOne();
+                }
+            }
+        } finally {
+            enough.set(true);
+            writing.join();
+        }
     }
 
     @Test
