@@ -1,8 +1,8 @@
 package io.sluice.check.fault;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.check.fault.Network.Cut;
+import io.sluice.check.fault.Placement.Copy;
 import io.sluice.check.history.Event;
 import io.sluice.check.history.HistoryFile;
 import io.sluice.check.load.Load;
@@ -12,11 +12,9 @@ import io.sluice.launch.Member.Role;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One fault, from breaking to healing. Each method says what it did, or nothing if another fault had its target. */
@@ -38,7 +36,7 @@ final class Fault {
     private final CountDownLatch over;
     private final List<String> nodes;
     private final List<String> coordinators;
-    private final List<JsonNode> copies;
+    private final Placement placement;
 
     Fault(Rig rig, RandomGenerator random, CountDownLatch over) {
         this.rig = rig;
@@ -46,12 +44,12 @@ final class Fault {
         this.over = over;
         nodes = rig.names(Role.NODE);
         coordinators = rig.names(Role.COORDINATOR);
-        copies = table("shards").filter(copy -> copy.hasNonNull("node")).toList();
+        placement = new Placement(rig, nodes);
     }
 
     String inject(FaultKind kind) throws IOException, InterruptedException {
-        String primary = holder("p");
-        String node = any(List.of(primary, primary, controller(), any(nodes)));
+        String primary = any(placement.primaryHolders());
+        String node = any(List.of(primary, primary, placement.controller(), any(nodes)));
         return switch (kind) {
             case KILL -> killed(List.of(primary), _ -> {}, () -> hold(0, 8));
             case TERMINATE -> terminate(node);
@@ -84,7 +82,7 @@ final class Fault {
                         () -> hold(5, 20));
             case STALLED_FETCH ->
                 withRule(
-                        rule(holder("r"), "GET", "/(packs|segments)/", "\"outage\": \"blackhole\""),
+                        rule(any(placement.replicaHolders()), "GET", "/(packs|segments)/", "\"outage\": \"blackhole\""),
                         () -> hold(14, 25));
             case STALLED_PUBLISH ->
                 withRule(
@@ -97,14 +95,7 @@ final class Fault {
 
     private String strikeSuccessor(String dead) throws IOException, InterruptedException {
         String next = any(nodes.stream().filter(node -> !node.equals(dead)).toList());
-        Set<String> lost = copies.stream()
-                .filter(copy -> is(copy, "p") && copy.path("node").asText().equals(dead))
-                .map(Fault::shard)
-                .collect(Collectors.toSet());
-        List<String> heirs = copies.stream()
-                .filter(copy -> is(copy, "r") && lost.contains(shard(copy)))
-                .map(copy -> copy.path("node").asText())
-                .toList();
+        List<String> heirs = placement.heirsOf(dead);
         if (!heirs.isEmpty()) next = any(heirs);
         return switch (random.nextInt(3)) {
             case 0 -> killed(List.of(next), _ -> {}, () -> hold(0, 5));
@@ -234,20 +225,21 @@ final class Fault {
     }
 
     private String move() {
+        List<Copy> copies = placement.copies();
         for (int tries = 0; tries < 5 && !copies.isEmpty(); tries++) {
             boolean ofPrimary = random.nextInt(3) > 0;
-            List<JsonNode> candidates =
-                    copies.stream().filter(copy -> !ofPrimary || is(copy, "p")).toList();
-            JsonNode copy = any(candidates.isEmpty() ? copies : candidates);
+            List<Copy> candidates =
+                    copies.stream().filter(copy -> !ofPrimary || copy.primary()).toList();
+            Copy copy = any(candidates.isEmpty() ? copies : candidates);
             ObjectNode move = Json.object()
-                    .put("index", copy.path("index").asText())
-                    .put("shard", copy.path("shard").asInt())
-                    .put("from_node", copy.path("node").asText())
+                    .put("index", copy.index())
+                    .put("shard", copy.shard())
+                    .put("from_node", copy.node())
                     .put("to_node", any(nodes));
             if (rig.admin(any(nodes))
                     .send("POST", "/_cluster/reroute", "{\"commands\": [{\"move\": " + move + "}]}")
                     .ok()) {
-                return "moved " + copy.path("prirep").asText() + " " + move + ". ";
+                return "moved " + (copy.primary() ? "p " : "r ") + move + ". ";
             }
         }
         return "";
@@ -266,40 +258,6 @@ final class Fault {
     private String hold(double least, double most) throws InterruptedException {
         var _ = over.await((long) (1000 * random.nextDouble(least, most)), TimeUnit.MILLISECONDS);
         return "";
-    }
-
-    /** A node with a primary ("p") or a replica ("r") of the busy index, or any node if none is known. */
-    private String holder(String role) {
-        List<String> holders = copies.stream()
-                .filter(copy -> is(copy, role) && copy.path("index").asText().equals(Load.BUSY_INDEX))
-                .map(copy -> copy.path("node").asText())
-                .toList();
-        return any(holders.isEmpty() ? nodes : holders);
-    }
-
-    private String controller() {
-        return table("nodes")
-                .filter(row -> row.path("cluster_manager").asText().equals("*"))
-                .map(row -> row.path("name").asText())
-                .findFirst()
-                .orElse(nodes.getFirst());
-    }
-
-    /** The rows of a {@code _cat} table, from the first node that answers. */
-    private Stream<JsonNode> table(String name) {
-        return nodes.stream()
-                .map(node -> rig.admin(node).get("/_cat/" + name + "?format=json"))
-                .filter(answer -> answer.ok())
-                .limit(1)
-                .flatMap(answer -> answer.body().valueStream());
-    }
-
-    private static boolean is(JsonNode copy, String role) {
-        return copy.path("prirep").asText().equals(role);
-    }
-
-    private static String shard(JsonNode copy) {
-        return copy.path("index").asText() + "/" + copy.path("shard").asText();
     }
 
     /** Draws one number whatever the size, so that the cluster's state does not shift later draws. */
