@@ -139,16 +139,19 @@ public final class Audit {
             return new Findings(1, written.size(), wrong, List.of());
         } catch (IOException e) {
             return unreadable(copy + e.getMessage());
+        } catch (WrongAnswer e) {
+            return new Findings(1, 0, List.of(copy + e.getMessage()), List.of());
         }
     }
 
-    private Map<String, Answer.Source> fetch(int shard, String node, List<Integer> items) throws IOException {
+    private Map<String, Answer.Source> fetch(int shard, String node, List<Integer> items)
+            throws IOException, WrongAnswer {
         String ids = items.stream().map(item -> "\"" + item + "\"").collect(Collectors.joining(","));
         String body = "{\"size\":" + items.size() + ",\"_source\":[\"edition\",\"price_rev\",\"stock_rev\"],"
                 + "\"query\":{\"ids\":{\"values\":[" + ids + "]}}}";
         Map<String, Answer.Source> shown = new HashMap<>();
         for (Answer.Hit hit : search(shard, node, body).hits().hits()) {
-            if (shown.put(hit.id(), hit.source()) != null) throw new IOException("it has item " + hit.id() + " twice");
+            if (shown.put(hit.id(), hit.source()) != null) throw new WrongAnswer("it has item " + hit.id() + " twice");
         }
         return shown;
     }
