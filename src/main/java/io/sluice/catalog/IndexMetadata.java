@@ -39,17 +39,7 @@ public record IndexMetadata(
         ObjectNode next = closed
                 ? settings.deepCopy().put(CLOSED, "true")
                 : settings.deepCopy().without(CLOSED);
-        return new IndexMetadata(
-                name,
-                uuid,
-                createdMillis,
-                shards,
-                replicas,
-                refreshMillis,
-                next,
-                mappings,
-                mappingVersion + 1,
-                aliases);
+        return revised(next, mappings);
     }
 
     public ShardId shard(int number) {
@@ -61,6 +51,10 @@ public record IndexMetadata(
     }
 
     public IndexMetadata withMappings(ObjectNode next) {
+        return revised(settings, next);
+    }
+
+    private IndexMetadata revised(ObjectNode nextSettings, ObjectNode nextMappings) {
         return new IndexMetadata(
                 name,
                 uuid,
@@ -68,8 +62,8 @@ public record IndexMetadata(
                 shards,
                 replicas,
                 refreshMillis,
-                settings,
-                next,
+                nextSettings,
+                nextMappings,
                 mappingVersion + 1,
                 aliases);
     }
