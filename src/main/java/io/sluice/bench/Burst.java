@@ -1,5 +1,6 @@
 package io.sluice.bench;
 
+import io.sluice.common.Arguments.MistakeException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -10,7 +11,7 @@ record Burst(double factor, int startSecond, int seconds) {
     static Burst parse(String text) {
         Matcher parts = SHAPE.matcher(text);
         if (!parts.matches() || Double.parseDouble(parts.group(1)) < 1) {
-            throw new IllegalArgumentException(
+            throw new MistakeException(
                     "a burst is FACTORx@START+SECONDS, such as 3x@60+120, with a factor of 1 or more");
         }
         return new Burst(

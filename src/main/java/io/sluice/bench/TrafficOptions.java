@@ -5,6 +5,7 @@ import static io.sluice.common.Arguments.require;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.Part;
 import io.sluice.bench.traffic.SearchStream;
+import io.sluice.common.Arguments.MistakeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -174,7 +175,7 @@ final class TrafficOptions {
         return Stream.of(SearchStream.Mix.values())
                 .filter(mix -> mix.name().replace('_', '-').equalsIgnoreCase(only))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("--only takes text, filter-sort, facet or catalog"));
+                .orElseThrow(() -> new MistakeException("--only takes text, filter-sort, facet or catalog"));
     }
 
     private double scale() {

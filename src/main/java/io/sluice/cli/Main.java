@@ -65,6 +65,7 @@ public final class Main {
                 .registerConverter(Duration.class, new DurationConverter())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setHelpFactory(UsageHelp::new)
                 .setParameterExceptionHandler((mistake, _) -> reportMistake(mistake, mistake.getCommandLine()))
                 .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
     }

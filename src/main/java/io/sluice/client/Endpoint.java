@@ -1,5 +1,6 @@
 package io.sluice.client;
 
+import io.sluice.common.Arguments.MistakeException;
 import java.net.URI;
 import java.util.List;
 
@@ -16,7 +17,7 @@ public final class Endpoint {
         boolean bare = url.getRawUserInfo() == null
                 && (url.getPath() == null || url.getPath().length() <= 1);
         if (url.getHost() == null || !bare || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
-            throw new IllegalArgumentException("a URL is http://HOST:PORT or https://HOST:PORT, with no user or path");
+            throw new MistakeException("a URL is http://HOST:PORT or https://HOST:PORT, with no user or path");
         }
         this.url = url;
         this.host = url.getHost();

@@ -1,6 +1,7 @@
 package io.sluice.store;
 
 import io.sluice.blob.s3.StoreCredentials;
+import io.sluice.common.Arguments.MistakeException;
 import io.sluice.store.fault.Latency;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -34,7 +35,7 @@ public record StoreSettings(
             List<URI> members, int index, @Nullable Path trustedCa) {
         public Group {
             if (index < 0 || index >= Math.max(1, members.size())) {
-                throw new IllegalArgumentException(
+                throw new MistakeException(
                         "--member counts from 0 and must name one of the " + members.size() + " URLs of --group");
             }
         }
@@ -45,9 +46,9 @@ public record StoreSettings(
     }
 
     public StoreSettings {
-        if (!(requestsPerSecond >= 0)) throw new IllegalArgumentException("--rps must not be negative");
+        if (!(requestsPerSecond >= 0)) throw new MistakeException("--rps must not be negative");
         if (!address.getAddress().isLoopbackAddress() && (credentials == null || tls == null)) {
-            throw new IllegalArgumentException(
+            throw new MistakeException(
                     "refusing to listen on " + address.getHostString() + " without TLS and credentials."
                             + " Pass --security with the folder that `sluice secure` wrote, or give --tls-cert and --tls-key and set "
                             + StoreCredentials.ACCESS_KEY + " and " + StoreCredentials.SECRET_KEY + ".");

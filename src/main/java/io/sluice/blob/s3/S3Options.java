@@ -21,10 +21,10 @@ public final class S3Options {
             description = "The S3 endpoint, or every member of a store group, in order. Leave it out for Amazon S3.")
     private List<URI> endpoints = new ArrayList<>();
 
-    @Option(names = "--bucket", description = "Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--bucket", description = "The bucket, which is for this cluster alone.")
     private String bucket = S3Settings.DEFAULT_BUCKET;
 
-    @Option(names = "--region", description = "Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--region", description = "The bucket's region.")
     private String region = S3Settings.DEFAULT_REGION;
 
     @Option(

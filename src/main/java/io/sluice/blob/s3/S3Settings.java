@@ -1,5 +1,6 @@
 package io.sluice.blob.s3;
 
+import io.sluice.common.Arguments.MistakeException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,11 +43,11 @@ public record S3Settings(
         for (URI endpoint : endpoints) {
             if (endpoint.getHost() == null
                     || !List.of("http", "https").contains(String.valueOf(endpoint.getScheme()))) {
-                throw new IllegalArgumentException("a store URL looks like http://host:port, but got " + endpoint);
+                throw new MistakeException("a store URL looks like http://host:port, but got " + endpoint);
             }
         }
         if (!BUCKET_NAME.matcher(bucket).matches()) {
-            throw new IllegalArgumentException(
+            throw new MistakeException(
                     "a bucket name is 3 to 63 lower-case letters, digits, dots and hyphens, but got " + bucket);
         }
         if (maxConnections < 1) throw new IllegalArgumentException("maxConnections must be at least 1");
