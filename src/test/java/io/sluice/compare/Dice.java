@@ -25,6 +25,16 @@ public final class Dice {
         return object;
     }
 
+    /** One name, with its options as for {@link #object}. */
+    static ObjectNode clause(String name, Object... options) {
+        return object(name, object(options));
+    }
+
+    /** A query of one field. */
+    static ObjectNode on(String type, String field, Object... options) {
+        return object(type, clause(field, options));
+    }
+
     /** JSON written with single quotes. */
     public static ObjectNode json(String text) {
         return (ObjectNode) Json.parse(text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));

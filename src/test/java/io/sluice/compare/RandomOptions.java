@@ -1,7 +1,9 @@
 package io.sluice.compare;
 
+import static io.sluice.compare.Dice.clause;
 import static io.sluice.compare.Dice.json;
 import static io.sluice.compare.Dice.object;
+import static io.sluice.compare.Dice.on;
 import static io.sluice.compare.RandomCatalog.KEYWORDS;
 import static io.sluice.compare.RandomCatalog.NUMBERS;
 import static io.sluice.compare.RandomCatalog.TEXTS;
@@ -44,15 +46,14 @@ final class RandomOptions {
     }
 
     private ObjectNode combinedKey() {
-        return object(
+        return clause(
                 dice.pick("stock", "rating", "seller.rank", "listed"),
-                object(
-                        "mode",
-                        dice.pick("sum", "avg", "median"),
-                        "order",
-                        dice.pick("asc", "desc"),
-                        "missing",
-                        dice.maybe("_first")));
+                "mode",
+                dice.pick("sum", "avg", "median"),
+                "order",
+                dice.pick("asc", "desc"),
+                "missing",
+                dice.maybe("_first"));
     }
 
     private Object field() {
@@ -89,99 +90,91 @@ final class RandomOptions {
         String operator = dice.pick("and", "or");
         return switch (dice.between(0, 5)) {
             case 0 ->
-                object(
+                on(
                         dice.pick("match", "match_bool_prefix"),
-                        object(
-                                field,
-                                object(
-                                        "query",
-                                        text,
-                                        "analyzer",
-                                        analyzer,
-                                        "operator",
-                                        operator,
-                                        "fuzziness",
-                                        dice.maybe("2"),
-                                        "prefix_length",
-                                        dice.maybe(2),
-                                        "fuzzy_transpositions",
-                                        dice.maybe(false))));
+                        field,
+                        "query",
+                        text,
+                        "analyzer",
+                        analyzer,
+                        "operator",
+                        operator,
+                        "fuzziness",
+                        dice.maybe("2"),
+                        "prefix_length",
+                        dice.maybe(2),
+                        "fuzzy_transpositions",
+                        dice.maybe(false));
             case 1 ->
-                object(
+                clause(
                         "multi_match",
-                        object(
-                                "query",
-                                text,
-                                "fields",
-                                dice.pick("title", "b*y", "all"),
-                                "type",
-                                dice.pick("phrase_prefix", "phrase"),
-                                "slop",
-                                dice.maybe(2),
-                                "analyzer",
-                                analyzer,
-                                "zero_terms_query",
-                                dice.maybe("all")));
+                        "query",
+                        text,
+                        "fields",
+                        dice.pick("title", "b*y", "all"),
+                        "type",
+                        dice.pick("phrase_prefix", "phrase"),
+                        "slop",
+                        dice.maybe(2),
+                        "analyzer",
+                        analyzer,
+                        "zero_terms_query",
+                        dice.maybe("all"));
             case 2 ->
-                object(
+                clause(
                         "simple_query_string",
-                        object(
-                                "query",
-                                dice.pick("-", "", "\"") + text + dice.pick("*", "~2", "\"~1", " | red"),
-                                "fields",
-                                List.of(field),
-                                "flags",
-                                dice.pick("ALL", "NONE", "PREFIX|WHITESPACE", "NOT|OR|PHRASE|NEAR"),
-                                "default_operator",
-                                operator,
-                                "minimum_should_match",
-                                dice.maybe(2)));
+                        "query",
+                        dice.pick("-", "", "\"") + text + dice.pick("*", "~2", "\"~1", " | red"),
+                        "fields",
+                        List.of(field),
+                        "flags",
+                        dice.pick("ALL", "NONE", "PREFIX|WHITESPACE", "NOT|OR|PHRASE|NEAR"),
+                        "default_operator",
+                        operator,
+                        "minimum_should_match",
+                        dice.maybe(2));
             case 3 ->
-                object(
+                clause(
                         "query_string",
-                        object(
-                                "query",
-                                dice.pick(text, "\"" + text + "\"", text + "~", "-" + text),
-                                "fields",
-                                List.of(field, "brand"),
-                                "type",
-                                dice.pick("best_fields", "most_fields", "cross_fields", "phrase"),
-                                "phrase_slop",
-                                dice.maybe(2),
-                                "default_operator",
-                                operator,
-                                "minimum_should_match",
-                                dice.maybe(2)));
+                        "query",
+                        dice.pick(text, "\"" + text + "\"", text + "~", "-" + text),
+                        "fields",
+                        List.of(field, "brand"),
+                        "type",
+                        dice.pick("best_fields", "most_fields", "cross_fields", "phrase"),
+                        "phrase_slop",
+                        dice.maybe(2),
+                        "default_operator",
+                        operator,
+                        "minimum_should_match",
+                        dice.maybe(2));
             case 4 ->
-                object(
+                clause(
                         "query_string",
-                        object(
-                                "query",
-                                catalog.word() + "*",
-                                "default_field",
-                                field,
-                                "analyze_wildcard",
-                                true,
-                                "default_operator",
-                                operator));
+                        "query",
+                        catalog.word() + "*",
+                        "default_field",
+                        field,
+                        "analyze_wildcard",
+                        true,
+                        "default_operator",
+                        operator);
             default ->
-                object(
+                on(
                         "range",
-                        object(
-                                "listed",
-                                object(
-                                        "from",
-                                        dice.pick("2026/02", "2026/01||+3w/d"),
-                                        "to",
-                                        dice.maybe("2026/03", "2026/02||/M"),
-                                        "include_lower",
-                                        dice.maybe(false),
-                                        "include_upper",
-                                        dice.maybe(false),
-                                        "format",
-                                        "yyyy/MM",
-                                        "time_zone",
-                                        zone())));
+                        "listed",
+                        "from",
+                        dice.pick("2026/02", "2026/01||+3w/d"),
+                        "to",
+                        dice.maybe("2026/03", "2026/02||/M"),
+                        "include_lower",
+                        dice.maybe(false),
+                        "include_upper",
+                        dice.maybe(false),
+                        "format",
+                        "yyyy/MM",
+                        "time_zone",
+                        zone());
         };
     }
 
@@ -189,51 +182,48 @@ final class RandomOptions {
         return switch (dice.between(0, 5)) {
             case 0, 1, 2 -> dateHistogram();
             case 3 ->
-                object(
+                clause(
                         "terms",
-                        object(
-                                "field",
-                                dice.among(KEYWORDS),
-                                "shard_size",
-                                ALL,
-                                "size",
-                                dice.maybe(2),
-                                dice.pick("include", "exclude"),
-                                dice.pick(null, "[a-n].*", List.of("acme", "7", "zed")),
-                                "missing",
-                                dice.maybe("acme", "other"),
-                                "min_doc_count",
-                                dice.maybe(3)));
+                        "field",
+                        dice.among(KEYWORDS),
+                        "shard_size",
+                        ALL,
+                        "size",
+                        dice.maybe(2),
+                        dice.pick("include", "exclude"),
+                        dice.pick(null, "[a-n].*", List.of("acme", "7", "zed")),
+                        "missing",
+                        dice.maybe("acme", "other"),
+                        "min_doc_count",
+                        dice.maybe(3));
             case 4 ->
-                object(
+                clause(
                         "histogram",
-                        object(
-                                "field",
-                                dice.among(NUMBERS),
-                                "interval",
-                                dice.pick(2, 2.5),
-                                "missing",
-                                dice.maybe(6),
-                                "hard_bounds",
-                                dice.maybe(object("min", 4, "max", 15)),
-                                "order",
-                                dice.maybe(object("_key", "desc"), object("_count", "asc")),
-                                "format",
-                                dice.maybe("0.00")));
+                        "field",
+                        dice.among(NUMBERS),
+                        "interval",
+                        dice.pick(2, 2.5),
+                        "missing",
+                        dice.maybe(6),
+                        "hard_bounds",
+                        dice.maybe(object("min", 4, "max", 15)),
+                        "order",
+                        dice.maybe(object("_key", "desc"), object("_count", "asc")),
+                        "format",
+                        dice.maybe("0.00"));
             default ->
-                object(
+                clause(
                         "date_range",
-                        object(
-                                "field",
-                                "listed",
-                                "missing",
-                                dice.maybe("2026-02-02"),
-                                "keyed",
-                                dice.maybe(true),
-                                "ranges",
-                                List.of(
-                                        object("from", "2026-02-03", "to", "2026-03-01||+1w"),
-                                        object("to", 1_770_000_000_000L))));
+                        "field",
+                        "listed",
+                        "missing",
+                        dice.maybe("2026-02-02"),
+                        "keyed",
+                        dice.maybe(true),
+                        "ranges",
+                        List.of(
+                                object("from", "2026-02-03", "to", "2026-03-01||+1w"),
+                                object("to", 1_770_000_000_000L)));
         };
     }
 
@@ -265,23 +255,24 @@ final class RandomOptions {
     private ObjectNode inner() {
         return switch (dice.between(0, 2)) {
             case 0 ->
-                object(
+                clause(
                         "top_hits",
-                        object(
-                                "size",
-                                2,
-                                "from",
-                                dice.maybe(1),
-                                "sort",
-                                object("n", dice.pick("asc", "desc")),
-                                "_source",
-                                dice.pick(false, "brand")));
+                        "size",
+                        2,
+                        "from",
+                        dice.maybe(1),
+                        "sort",
+                        object("n", dice.pick("asc", "desc")),
+                        "_source",
+                        dice.pick(false, "brand"));
             case 1 ->
-                object(
+                clause(
                         dice.pick("sum", "min", "max"),
-                        object("field", dice.pick("stock", "rating"), "format", dice.maybe("0.00")));
-            default ->
-                object(dice.pick("cardinality", "value_count"), object("field", "brand", "missing", dice.maybe("zed")));
+                        "field",
+                        dice.pick("stock", "rating"),
+                        "format",
+                        dice.maybe("0.00"));
+            default -> clause(dice.pick("cardinality", "value_count"), "field", "brand", "missing", dice.maybe("zed"));
         };
     }
 

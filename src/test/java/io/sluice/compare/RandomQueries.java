@@ -1,6 +1,8 @@
 package io.sluice.compare;
 
+import static io.sluice.compare.Dice.clause;
 import static io.sluice.compare.Dice.object;
+import static io.sluice.compare.Dice.on;
 import static io.sluice.compare.RandomCatalog.KEYWORDS;
 import static io.sluice.compare.RandomCatalog.SORTABLE;
 import static io.sluice.compare.RandomCatalog.TEXTS;
@@ -24,45 +26,40 @@ public final class RandomQueries {
         if (depth == 0 || dice.oneIn(2)) return dice.oneIn(2) ? termLevel() : fullText();
         Supplier<ObjectNode> inner = () -> query(depth - 1);
         return switch (dice.between(0, 7)) {
-            case 0 -> object("constant_score", object("filter", inner.get(), "boost", boost()));
+            case 0 -> clause("constant_score", "filter", inner.get(), "boost", boost());
             case 1 ->
-                object(
-                        "dis_max",
-                        object("queries", dice.some(1, 3, inner), "tie_breaker", dice.maybe(0.3), "boost", boost()));
-            case 2 ->
-                object("boosting", object("positive", inner.get(), "negative", inner.get(), "negative_boost", 0.25));
+                clause("dis_max", "queries", dice.some(1, 3, inner), "tie_breaker", dice.maybe(0.3), "boost", boost());
+            case 2 -> clause("boosting", "positive", inner.get(), "negative", inner.get(), "negative_boost", 0.25);
             case 3, 4 ->
-                object(
+                clause(
                         "function_score",
-                        object(
-                                "query",
-                                inner.get(),
-                                "functions",
-                                dice.some(0, 3, this::function),
-                                "boost",
-                                boost(),
-                                "max_boost",
-                                dice.maybe(3),
-                                "score_mode",
-                                dice.pick("multiply", "sum", "avg", "first", "max", "min"),
-                                "boost_mode",
-                                dice.pick("multiply", "replace", "sum", "avg", "max", "min")));
+                        "query",
+                        inner.get(),
+                        "functions",
+                        dice.some(0, 3, this::function),
+                        "boost",
+                        boost(),
+                        "max_boost",
+                        dice.maybe(3),
+                        "score_mode",
+                        dice.pick("multiply", "sum", "avg", "first", "max", "min"),
+                        "boost_mode",
+                        dice.pick("multiply", "replace", "sum", "avg", "max", "min"));
             default ->
-                object(
+                clause(
                         "bool",
-                        object(
-                                "must",
-                                dice.some(0, 1, inner),
-                                "should",
-                                dice.some(0, 3, inner),
-                                "filter",
-                                dice.maybe(termLevel()),
-                                "must_not",
-                                dice.maybe(termLevel()),
-                                "minimum_should_match",
-                                minimumShouldMatch(),
-                                "boost",
-                                boost()));
+                        "must",
+                        dice.some(0, 1, inner),
+                        "should",
+                        dice.some(0, 3, inner),
+                        "filter",
+                        dice.maybe(termLevel()),
+                        "must_not",
+                        dice.maybe(termLevel()),
+                        "minimum_should_match",
+                        minimumShouldMatch(),
+                        "boost",
+                        boost());
         };
     }
 
@@ -73,7 +70,7 @@ public final class RandomQueries {
         String start = word.substring(0, Math.min(word.length(), dice.between(1, 3)));
         return switch (dice.between(0, 11)) {
             case 0, 1 -> on("term", field, "value", term(field), "boost", boost());
-            case 2 -> object("terms", object(field, dice.some(0, 3, () -> term(field)), "boost", boost()));
+            case 2 -> clause("terms", field, dice.some(0, 3, () -> term(field)), "boost", boost());
             case 3, 4, 5 ->
                 on(
                         "range",
@@ -148,59 +145,51 @@ public final class RandomQueries {
                         "query",
                         text.substring(0, text.length() - 1));
             case 5, 6, 7 ->
-                object(
+                clause(
                         "multi_match",
-                        object(
-                                "query",
-                                text,
-                                "fields",
-                                fields,
-                                "operator",
-                                operator,
-                                "type",
-                                dice.pick(
-                                        "best_fields",
-                                        "most_fields",
-                                        "cross_fields",
-                                        "cross_fields",
-                                        "phrase",
-                                        "bool_prefix"),
-                                "tie_breaker",
-                                dice.maybe(0.4),
-                                "minimum_should_match",
-                                minimumShouldMatch()));
+                        "query",
+                        text,
+                        "fields",
+                        fields,
+                        "operator",
+                        operator,
+                        "type",
+                        dice.pick(
+                                "best_fields", "most_fields", "cross_fields", "cross_fields", "phrase", "bool_prefix"),
+                        "tie_breaker",
+                        dice.maybe(0.4),
+                        "minimum_should_match",
+                        minimumShouldMatch());
             case 8 ->
-                object(
+                clause(
                         "simple_query_string",
-                        object(
-                                "fields",
-                                fields,
-                                "default_operator",
-                                operator,
-                                "analyze_wildcard",
-                                dice.maybe(true),
-                                "query",
-                                expression(" ", " + ", " | ", " -")));
+                        "fields",
+                        fields,
+                        "default_operator",
+                        operator,
+                        "analyze_wildcard",
+                        dice.maybe(true),
+                        "query",
+                        expression(" ", " + ", " | ", " -"));
             default ->
-                object(
+                clause(
                         "query_string",
-                        object(
-                                "fields",
-                                fields,
-                                "default_operator",
-                                operator,
-                                "analyze_wildcard",
-                                dice.maybe(true),
-                                "query",
-                                expression(" ", " AND ", " OR ", " NOT ", " +", " title:")
-                                        + dice.pick(
-                                                "",
-                                                "",
-                                                " stock:>=7",
-                                                " price:[1 TO 9}",
-                                                " _exists_:brand",
-                                                " brand:a?m*",
-                                                " listed:2026-02-03")));
+                        "fields",
+                        fields,
+                        "default_operator",
+                        operator,
+                        "analyze_wildcard",
+                        dice.maybe(true),
+                        "query",
+                        expression(" ", " AND ", " OR ", " NOT ", " +", " title:")
+                                + dice.pick(
+                                        "",
+                                        "",
+                                        " stock:>=7",
+                                        " price:[1 TO 9}",
+                                        " _exists_:brand",
+                                        " brand:a?m*",
+                                        " listed:2026-02-03"));
         };
     }
 
@@ -243,17 +232,16 @@ public final class RandomQueries {
                                 dice.maybe(0.2));
                     case 2 -> on(curve, "listed", "origin", "2026-02-01", "scale", "20d", "offset", dice.maybe("36h"));
                     default ->
-                        object(
+                        clause(
                                 "field_value_factor",
-                                object(
-                                        "field",
-                                        dice.pick("price", "rating"),
-                                        "missing",
-                                        2,
-                                        "factor",
-                                        dice.maybe(1.2),
-                                        "modifier",
-                                        dice.pick("none", "log1p", "log2p", "ln1p", "ln2p", "square", "sqrt")));
+                                "field",
+                                dice.pick("price", "rating"),
+                                "missing",
+                                2,
+                                "factor",
+                                dice.maybe(1.2),
+                                "modifier",
+                                dice.pick("none", "log1p", "log2p", "ln1p", "ln2p", "square", "sqrt"));
                 });
     }
 
@@ -270,9 +258,5 @@ public final class RandomQueries {
 
     private Double boost() {
         return dice.maybe(0.5, 2.0);
-    }
-
-    private static ObjectNode on(String type, String field, Object... options) {
-        return object(type, object(field, object(options)));
     }
 }
