@@ -22,6 +22,22 @@ The first rule was "has joined". After a restart of the whole cluster, that send
 The opposite rule, "all my copies serve", is worse: a store outage or one new index would empty the pool, and with it the
 searches that accept stale answers. The rule now waits once, after the start, and for at most 30 s.
 
+## Closing the port
+
+One request in 113,000 was reset during rolling restarts. We blamed the kernel's accept queue, and wrote it off as what every TCP server does. That was
+a tenth of it. Vert.x takes a server's handlers away first and closes its socket last, and in between it accepts connections only to close them.
+With eight clients opening about 1,000 connections a second on two cores:
+
+| How the port closes | Connections cut off in 100 stops | Verdict |
+|---|---|---|
+| Vert.x's own shutdown | 48 | |
+| The socket first, then each listener in its turn on its event loop | 5 | Kept |
+| Before that, bind the socket to an interface that does not exist, so that the kernel refuses new connections and keeps its queue | 0 | No: it needs a Linux system call and two private methods of the JDK |
+| Drop new SYNs with a socket filter | Not tried | Each dropped client would wait a second to hear that it is refused |
+
+The larger fault was elsewhere. `/_ready` had said 503 for only 0.3 s when the port closed, which no load balancer would see. It now says so for 5 s. We meant to skip
+that wait on a node that nobody had asked, but the launcher asks every node, so it is a plain option, and a local cluster sets it to zero.
+
 ## Verifying a live bucket
 
 Cleanup can remove an object between the read of a head and the read of a file. Registering the check as a copy would pin

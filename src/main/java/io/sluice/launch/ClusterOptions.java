@@ -57,6 +57,9 @@ public final class ClusterOptions {
             description = "Cores that each node sizes its thread pools for; 0 for twice its share of this machine.")
     int processors;
 
+    @Option(names = "--stop-notice", description = "As for `sluice node`, if a load balancer is in front.")
+    String stopNotice = "0s";
+
     @Option(names = "--java-opts", description = "More JVM flags for each node.")
     String javaOptions = "";
 

@@ -71,6 +71,7 @@ final class ClusterPlanner {
         List<String> arguments = new ArrayList<>(List.of("--name", name, "--transport-port", "" + ports.getAsInt()));
         arguments.addAll(
                 List.of("--coordinator", coordinators, "--store-url", storeUrl, "--store-rps", "" + options.storeRps));
+        arguments.addAll(List.of("--stop-notice", options.stopNotice));
         if (options.bucket != null) arguments.addAll(List.of("--bucket", options.bucket));
         if (options.storeCredentials != null)
             arguments.addAll(List.of(

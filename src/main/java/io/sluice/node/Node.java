@@ -47,9 +47,11 @@ import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter;
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -71,10 +73,12 @@ final class Node {
     private final ClusterNode cluster;
     private final Replication replication;
     private final RestServer server;
+    private final Duration stopNotice;
     private volatile boolean stopping;
     private volatile boolean alive;
 
     Node(NodeCommand options) throws IOException {
+        stopNotice = options.stopNotice;
         Security security = options.security.securityToListenOn(options.bind);
         String httpUrl = (security == null ? "http://" : "https://") + options.advertisedHost() + ":" + options.port;
         ClusterSettings settings = new ClusterSettings(
@@ -175,6 +179,9 @@ final class Node {
     /** Hands the primaries over, and then lets the requests under way finish. */
     void stop() {
         stopping = true;
+        // The kernel resets a connection that is being opened as its port closes, so a load balancer must stop sending
+        // first.
+        CompletableFuture<Void> notice = fibers.run(() -> fibers.sleep(stopNotice.toMillis()));
         LOG.info("handing over");
         cluster.leave()
                 .orTimeout(HAND_OVER_SECONDS, TimeUnit.SECONDS)
@@ -184,6 +191,7 @@ final class Node {
                     return true;
                 })
                 .join();
+        notice.join();
         server.close();
         cluster.close();
         transport.close();

@@ -79,6 +79,13 @@ public final class NodeCommand implements Callable<Integer> {
             description = "The longest that other replicas carry its searches while it warms up. 0s for not at all.")
     Duration slowStart;
 
+    @Option(
+            names = "--stop-notice",
+            defaultValue = "5s",
+            description =
+                    "How long /_ready says 503 after SIGTERM before the port closes. A load balancer needs that long to notice.")
+    Duration stopNotice;
+
     @Mixin
     S3Options store;
 

@@ -61,6 +61,14 @@ public final class RestServer implements AutoCloseable {
         }
     }
 
+    private record Listener(HttpServer server, Context context) {
+        /** It takes its turn on the event loop, behind the connections that have just been accepted. */
+        Future<Void> shutdown() {
+            return Future.future(done ->
+                    context.runOnContext(_ -> server.shutdown(SHUTDOWN_GRACE).onComplete(done)));
+        }
+    }
+
     private final ExecutorService workers = new ThreadPoolExecutor(
             CORES,
             CORES,
@@ -68,7 +76,8 @@ public final class RestServer implements AutoCloseable {
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(4096),
             Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
-    private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+    private final ListeningSocket socket = new ListeningSocket();
     private final Exchange.Services services;
     private final BooleanSupplier ready;
     private final Duration linger;
@@ -159,11 +168,14 @@ public final class RestServer implements AutoCloseable {
         LoopBacklog backlog = new LoopBacklog(task -> context.runOnContext(_ -> task.run()), System::nanoTime);
         return context.owner()
                 .createHttpServer(options)
-                .connectionHandler(connection -> Lingering.addTo(connection, linger))
+                .connectionHandler(connection -> {
+                    socket.learnFrom(connection);
+                    Lingering.addTo(connection, linger);
+                })
                 .requestHandler(request -> handle(context, backlog, request))
                 .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure))
                 .listen(address)
-                .onSuccess(listeners::add);
+                .onSuccess(server -> listeners.add(new Listener(server, context)));
     }
 
     private void handle(Context context, LoopBacklog backlog, HttpServerRequest request) {
@@ -188,16 +200,15 @@ public final class RestServer implements AutoCloseable {
     }
 
     public int port() {
-        return listeners.getFirst().actualPort();
+        return listeners.getFirst().server().actualPort();
     }
 
     /** Takes no new connections, and gives the requests under way, or about to arrive, a few seconds to finish. */
     @Override
     public void close() {
         closing = true;
-        Future.join(listeners.stream()
-                        .map(listener -> listener.shutdown(SHUTDOWN_GRACE))
-                        .toList())
+        socket.close();
+        Future.join(listeners.stream().map(Listener::shutdown).toList())
                 .toCompletionStage()
                 .toCompletableFuture()
                 .join();

@@ -11,6 +11,7 @@ import io.sluice.common.Vertxes;
 import io.sluice.metrics.Metrics;
 import io.sluice.security.Role;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -108,6 +109,30 @@ class RestServerTest {
             assertThat(askIfReady(idle)).startsWith("HTTP/1.1 200").containsIgnoringCase("connection: close");
         }
         closer.join();
+    }
+
+    @Test
+    void aConnectionThatWaitsForABusyEventLoopOutlastsThePort() throws Exception {
+        Vertx oneLoop = Vertxes.start(new VertxOptions().setEventLoopPoolSize(1));
+        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET_BYTES, Duration.ofMinutes(1));
+        RestServer stopping = RestServer.start(oneLoop, options, List.of(), Metrics.newRegistry(), () -> true);
+        int port = stopping.port();
+        try (Socket first = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            askIfReady(first);
+        }
+        CompletableFuture<Void> idleAgain = new CompletableFuture<>();
+        oneLoop.runOnContext(_ -> idleAgain.join());
+        Thread closer = Thread.ofPlatform().unstarted(stopping::close);
+        try (Socket waiting = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            // Nothing shows when the accepting thread has taken it from the kernel.
+            Thread.sleep(500);
+            closer.start();
+            for (int i = 0; i < 100 && accepts(port); i++) Thread.sleep(20);
+            idleAgain.complete(null);
+            assertThat(askIfReady(waiting)).startsWith("HTTP/1.1 200");
+        }
+        closer.join();
+        oneLoop.close().await();
     }
 
     private static String askIfReady(Socket socket) throws IOException {
