@@ -33,7 +33,7 @@
 | A planted bug | After the slow start, `ReadinessTest` passed with the check that a node's copy serves removed | It asks again with the copy started and not serving |
 | A recorder of `/_ready` | In 7 of 18 restarts a node was ready while its copies were taking over, and the manual said that they must be started. It answered searches | The manual was wrong |
 | `check judge`, on 48 machines | Ten heads named a manifest that was not in the record. The members' records had been copied while `extract` ran, and one ended between an object and its manifest | Stop `extract` first. The whole record passes |
-| A recorder of whole-catalog searches | A copy crossed the 10 s limit between its search and the answer, and the client got a 503 while other replicas served. The last check of an answer's age has no retry, which is the likely cause | Not fixed. It is one of three [known misses](../docs/promises.md#known-misses) |
+| A recorder of whole-catalog searches | A copy crossed the 10 s limit between its search and the answer, and the client got a 503 while other replicas served. The last check of an answer's age had no retry | The search is [made again](search-fan-out.md#when-the-last-check-fails) |
 | Fuzzing | Shard ids and the catalog's JSON were trusted once their checksum passed | Both are validated |
 
 ## Planted bugs

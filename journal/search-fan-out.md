@@ -39,6 +39,22 @@ on a proof 1 s old would look 11 s old. So the node reports the age less the tim
 adds the time since it sent the call. It checks on arrival, where another copy can still be tried, and the HTTP server checks again
 just before it writes.
 
+## When the last check fails
+
+That last check could only refuse. A recorder saw 2 of 80,000 whole-catalog searches get a 503 from it while other replicas served, and a workload
+made for it got 11 of 8,285. The same recorder found searches that raced the deletion of an index: they waited 2 s for a copy and got a 503, and some
+through an alias or a wildcard got a 404 for an index that the client had never named.
+
+| Option | Verdict |
+|---|---|
+| Stop using a copy some time before its limit | No margin covers a pause, and a small `max_staleness` would have nothing left |
+| One more round inside the gatherer | We had that. It ends before the answer is rendered, and it cannot look up an alias again |
+| The HTTP server runs the handler again | Least code, but it restarts the timeout, repeats a whole `_msearch` for one item, and leaks the first scroll |
+| **The last check hands back a replacement** | Chosen. The search starts again from its index names, with the time that it has left |
+
+One mechanism then served both faults, and the gatherer's own round for an aged answer was removed. An `_msearch` used to fail whole if one item
+aged at the last instant. Now that item alone is made again.
+
 ## Telling a paused node from a long search
 
 Silence on a call proves nothing, since a facet over a large shard is silent too. A call that is 20 ms late therefore sets off a
