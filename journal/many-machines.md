@@ -159,5 +159,4 @@ We also tried to measure the cluster at half the searches. Eleven of the 16 gene
 ## 14. A new controller at 300
 
 After the coordinator's outage, the first node to register became controller with nine nodes answering, and connected to the rest while it carried its searches. Five seconds later it convicted 24 live nodes, whose probes had not come back within 3 s
-and some of which had not registered again. Their writers failed over, which cost time and nothing else. The drill with 300 idle nodes had not shown it. This is not fixed. A longer silence for a controller's first seconds is the obvious thing to try, and it would
-slow the failover of a writer that dies with the old controller.
+and some of which had not registered again. Their writers failed over, which cost time and nothing else. The drill with 300 idle nodes had not shown it. [The fix](placement-and-control.md#a-controllers-own-slowness) came later, and has not run on that many machines.

@@ -53,3 +53,35 @@ A session takes 4 s to expire, and says nothing while the coordinator is down. T
 milliseconds. Their weakness is that a controller which is paused or cut off sees everyone fail. So its clock skips its own
 pauses, a verdict needs answers from other nodes to probes sent after the failure, and without the election it acts only
 while it hears a majority. Two controllers would be safe, but they would take shards from each other in turn.
+
+## A controller's own slowness
+
+At 300 nodes a new controller [convicted 24 live ones](many-machines.md#14-a-new-controller-at-300). `NewControllerTest` runs
+real controllers and agents on a test's clock, and reproduced two causes. Nodes that had not yet registered with the restarted
+coordinator needed no witnesses, so 3 s of handshakes convicted all 291 of them. And when connections stalled and came back
+one by one over 4 s, the first to return were witnesses against the last 23.
+
+| Option | Verdict |
+|---|---|
+| A longer silence in a controller's first seconds | It slows the failover of a writer paused with the old controller, and does nothing for one that is overloaded later |
+| Ask other nodes to probe the suspect | It spares a writer that only the controller's node cannot reach, whose writes from that node would then wait |
+| **Scale the silence by how late other answers are** | Chosen. Dead and paused nodes give no answers, so they cannot lengthen it. A paused node waits up to 3 s past the last late answer |
+
+Our first version measured the time between a node's answers. That includes the time in which it was not asked, so it now
+measures from the first probe that went unanswered.
+
+## Orders and a change of controller
+
+A successor read the nodes' layouts, the old controller then took an order and acknowledged it, and the successor's first
+layout replaced it. A controller killed just after acknowledging could also leave the order with no node that its successor asked.
+
+| Option | Verdict |
+|---|---|
+| Repeat the order until it stays | What a drain first did. No wait is long enough, and each kind of order needs its own test for "stays" |
+| Keep orders in the bucket or the coordinator | A new stored format, or no orders while the coordinator is down |
+| Acknowledge once a majority has it | The successor would have to hear a majority first, which at 300 nodes is seconds on the path of a failover |
+| **Acknowledge once every live node has it** | Chosen. Orders are rare and can wait, and the successor needs one answer, which its own node gives |
+
+That alone is not enough, since a node can take the order after it has answered the successor. So a controller picks its epoch
+before its first probe, and a node that has heard a higher epoch confirms nothing to a lower one, as in the first phase of
+Paxos. The old controller's order then fails, and is sent to the new one. Without that rule, 11 of the 37 cases in `OrdersTest` fail.

@@ -10,12 +10,12 @@ public interface ClusterAdmin {
     CompletableFuture<ClusterStatus> status();
 
     /**
-     * Starts to move the copy on one node to another, and completes once the controller has accepted that. A primary may
+     * Starts to move the copy on one node to another, and completes once no change of controller can lose that. A primary may
      * move to one of its replicas, which swaps their roles. A move that makes no sense fails with a 400.
      */
     CompletableFuture<Void> move(ShardId shard, String from, String to);
 
-    /** Starts or stops emptying a node. */
+    /** Starts or stops emptying a node, and completes as a move does. */
     CompletableFuture<Void> drain(String node, boolean draining);
 
     /** The layout as this node knows it, and the status of each node that answered. */

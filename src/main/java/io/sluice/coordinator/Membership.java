@@ -20,12 +20,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps this node registered and in the election, whatever happens to the coordinator. Any thread may call it. */
-public final class Membership implements AutoCloseable {
+public final class Membership implements Election, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final long CHECK_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long FIRST_CONTACT_NANOS = TimeUnit.SECONDS.toNanos(3);
     /** Long enough for the session of a holder that died to expire. */
     private static final long NAME_WAIT_NANOS = Session.TIMEOUT.plusSeconds(2).toNanos();
+    /** Hundreds of busy nodes take several seconds to register again, each with a handshake. */
+    private static final long REFILL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     private final String connectString;
     private final @Nullable Security security;
@@ -39,6 +41,7 @@ public final class Membership implements AutoCloseable {
     private volatile boolean yielding;
     private final AtomicBoolean evicting = new AtomicBoolean();
     private volatile boolean closed;
+    private volatile long refilledAtNanos = System.nanoTime();
 
     // Only the thread uses these.
     private boolean everJoined;
@@ -72,15 +75,22 @@ public final class Membership implements AutoCloseable {
         }
     }
 
+    @Override
     public boolean leads() {
         Session current = session;
         return !yielding && current != null && current.leads();
     }
 
-    /** The registered nodes by name, or null unless this node leads and has read them. */
+    @Override
     public @Nullable Map<String, Registration> registered() {
         Session current = session;
         return yielding || current == null ? null : current.registered();
+    }
+
+    /** All that a node knows of an outage is that it had to wait for the coordinator, or to register again. */
+    @Override
+    public boolean isRefilling() {
+        return System.nanoTime() - refilledAtNanos < 0;
     }
 
     /** Lets every other node go first in the election. */
@@ -159,6 +169,7 @@ public final class Membership implements AutoCloseable {
     }
 
     private void join(Session current) throws Exception {
+        if (started.isDone()) refilledAtNanos = System.nanoTime() + REFILL_NANOS;
         Registration holder = current.join(this::mayDisplace);
         if (holder == null) {
             LOG.info("registered with the coordinator as [{}]", self.name());

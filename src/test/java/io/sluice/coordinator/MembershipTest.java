@@ -68,10 +68,12 @@ class MembershipTest {
         Membership follower = a.leads() ? b : a;
         (a.leads() ? a : b).giveWay();
         eventually(() -> assertThat(follower.leads()).isTrue());
+        assertThat(follower.isRefilling()).isFalse();
         first.close();
         eventually(() -> assertThat(follower.leads()).isFalse());
         coordinator(0, List.of());
         awaitOneLeader(a, b);
+        assertThat(List.of(a, b)).allMatch(Membership::isRefilling);
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.StatusDelta;
+import io.sluice.cluster.plan.Planner;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.common.Failures;
@@ -18,13 +19,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** {@link ClusterAdmin} over the transport, with the controller's end of each order. */
 final class AdminClient implements ClusterAdmin {
 
-    private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(5);
+    /** An order waits for every live node, and so for the verdict on one that has just fallen silent. */
+    private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(10);
+
     private static final String NO_CONTROLLER = "cluster_manager_not_discovered_exception";
     private static final long RETRY_MILLIS = 200;
     private static final int ATTEMPTS = 25;
@@ -43,15 +49,21 @@ final class AdminClient implements ClusterAdmin {
         return new SluiceException(503, NO_CONTROLLER, "the cluster has no controller at present: " + detail);
     }
 
-    static void serve(Transport transport, Office office) {
+    static void serve(Transport transport, Function<Consumer<Planner>, CompletableFuture<Void>> office) {
         transport.register(Actions.MOVE, (_, request) -> {
             Decoder in = new Decoder(request);
-            return office.order(planner -> planner.move(ShardId.readFrom(in), in.string(), in.string()))
+            ShardId shard = ShardId.readFrom(in);
+            String from = in.string();
+            String to = in.string();
+            boolean repeated = in.flag();
+            return office.apply(planner -> {
+                        if (!repeated || !planner.hasMove(shard, from, to)) planner.move(shard, from, to);
+                    })
                     .thenApply(_ -> Actions.EMPTY);
         });
         transport.register(Actions.DRAIN, (_, request) -> {
             Decoder in = new Decoder(request);
-            return office.order(planner -> planner.drain(in.string(), in.flag()))
+            return office.apply(planner -> planner.drain(in.string(), in.flag()))
                     .thenApply(_ -> Actions.EMPTY);
         });
     }
@@ -74,32 +86,41 @@ final class AdminClient implements ClusterAdmin {
 
     @Override
     public CompletableFuture<Void> move(ShardId shard, String from, String to) {
-        Encoder out = new Encoder();
-        shard.writeTo(out);
-        return order(Actions.MOVE, out.string(from).string(to).toBytes(), ATTEMPTS);
+        return order(
+                Actions.MOVE,
+                attempt -> {
+                    Encoder out = new Encoder();
+                    shard.writeTo(out);
+                    return out.string(from).string(to).flag(attempt > 1).toBytes();
+                },
+                1);
     }
 
     @Override
     public CompletableFuture<Void> drain(String node, boolean draining) {
-        return order(Actions.DRAIN, new Encoder().string(node).flag(draining).toBytes(), ATTEMPTS);
+        return order(
+                Actions.DRAIN, _ -> new Encoder().string(node).flag(draining).toBytes(), 1);
     }
 
-    /** Waits out a change of controller. An order that timed out may have been obeyed, so it is not sent again. */
-    private CompletableFuture<Void> order(Transport.Action action, byte[] request, int attemptsLeft) {
+    /**
+     * Waits out a change of controller, whose successor may have inherited the order. One that timed out may still be waiting
+     * at the same controller, so it is not sent again.
+     */
+    private CompletableFuture<Void> order(Transport.Action action, IntFunction<byte[]> request, int attempt) {
         return transport
-                .call(layout.get().controller(), action, request, ORDER_TIMEOUT)
+                .call(layout.get().controller(), action, request.apply(attempt), ORDER_TIMEOUT)
                 .thenRun(() -> {})
                 .exceptionallyCompose(failure -> {
                     if (!(Failures.unwrap(failure) instanceof SluiceException error) || error.status() != 503)
                         return CompletableFuture.failedFuture(failure);
-                    if (attemptsLeft <= 1
+                    if (attempt == ATTEMPTS
                             || (error instanceof UnreachableException unreachable && unreachable.timedOut())) {
                         return CompletableFuture.failedFuture(
                                 error.type().equals(NO_CONTROLLER) ? error : noController(error.reason()));
                     }
                     return CompletableFuture.runAsync(
                                     () -> {}, CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS))
-                            .thenCompose(_ -> order(action, request, attemptsLeft - 1));
+                            .thenCompose(_ -> order(action, request, attempt + 1));
                 });
     }
 }

@@ -48,6 +48,7 @@ final class Agent implements AutoCloseable {
     private final AtomicBoolean leaving = new AtomicBoolean();
     private final CompletableFuture<Void> left = new CompletableFuture<>();
     private volatile Layout layout = Layout.NONE;
+    private volatile long highestEpoch;
     private volatile long probedAtNanos = System.nanoTime();
 
     // Only the thread uses this.
@@ -86,6 +87,11 @@ final class Agent implements AutoCloseable {
 
     Layout layout() {
         return layout;
+    }
+
+    /** See {@link Report#highestEpoch}. */
+    long highestEpoch() {
+        return highestEpoch;
     }
 
     void onChange(Consumer<Layout> listener) {
@@ -129,6 +135,7 @@ final class Agent implements AutoCloseable {
     private byte[] report(Probe probe) {
         probedAtNanos = System.nanoTime();
         if (probe.requestShare() > 0) onShare.accept(probe.requestShare());
+        highestEpoch = Math.max(highestEpoch, probe.epoch());
         accept(probe.deltas());
         nudged.set(false);
         Report base = lastReport != null && lastReport.number() == probe.knownReport() ? lastReport : null;
@@ -137,6 +144,7 @@ final class Agent implements AutoCloseable {
                 number,
                 self,
                 Stamp.of(layout),
+                highestEpoch,
                 leaving.get(),
                 addresses.unreachable(),
                 StatusDelta.forController(status.get()));

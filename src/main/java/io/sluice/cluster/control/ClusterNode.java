@@ -50,7 +50,7 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
      */
     public void start() {
         agent.start();
-        AdminClient.serve(transport, office);
+        AdminClient.serve(transport, office::order);
         office.start();
     }
 

@@ -5,14 +5,13 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
-import io.sluice.cluster.Stamp;
 import io.sluice.cluster.plan.Planner;
 import io.sluice.common.ShardId;
-import io.sluice.coordinator.Membership;
+import io.sluice.common.SluiceException;
+import io.sluice.coordinator.Election;
 import io.sluice.coordinator.Registration;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -28,16 +28,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One term of office as controller: it finds the newest layout, then feeds the {@link Planner} and sends out what it decides.
+ * One term of office as controller: after its {@link Campaign}, it feeds the {@link Planner} and sends out what it decides.
  * It needs the coordinator only to learn of new nodes, and carries on without it until a successor appears. Everything here
  * runs on the one thread that it is given.
  */
 final class Controller implements Prober.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
-    /** How long the first plan waits for nodes that do not answer. */
-    private static final long GATHER_MILLIS = 700;
-
-    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
     private static final long CATALOG_RETRY_MILLIS = 1_000;
     /** A larger cluster has more news, and gathers more of it into each plan. */
     private static final int NODES_PER_MILLI_BETWEEN_PLANS = 10;
@@ -51,18 +47,15 @@ final class Controller implements Prober.Listener {
     }
 
     private final ClusterSettings settings;
-    private final Transport transport;
     private final CatalogService catalog;
-    private final Membership membership;
+    private final Election election;
     private final ScheduledExecutorService scheduler;
-    private final ControllerClock clock = new ControllerClock(System::nanoTime);
+    private final ControllerClock clock;
     private final Prober prober;
+    private final Campaign campaign;
+    private final PendingOrders pendingOrders = new PendingOrders();
 
-    private Layout inherited;
-    private boolean fetching;
-    private long gatherUntilMillis = GATHER_MILLIS;
     private @Nullable Planner planner;
-    private long epoch;
     private @Nullable Outcome outcome;
     private boolean planScheduled;
     private long plannedAtMillis;
@@ -77,21 +70,23 @@ final class Controller implements Prober.Listener {
 
     Controller(
             ClusterSettings settings,
-            Layout known,
+            Agent agent,
             Transport transport,
             AddressBook addresses,
             CatalogService catalog,
-            Membership membership,
+            Election election,
+            ControllerClock clock,
             ScheduledExecutorService scheduler) {
         this.settings = settings;
-        this.transport = transport;
         this.catalog = catalog;
-        this.membership = membership;
+        this.election = election;
+        this.clock = clock;
         this.scheduler = scheduler;
         this.prober = new Prober(transport, addresses, clock, this::execute, this);
-        this.inherited = known;
+        this.campaign = new Campaign(agent, transport, prober, clock, this::execute, this::takeOffice);
         prober.add(settings.name(), settings.transportAddress(), true);
-        watchMembersOf(known);
+        prober.probeNow(settings.name());
+        watchMembersOf(agent.layout());
     }
 
     /** Null while it is in office. */
@@ -121,18 +116,26 @@ final class Controller implements Prober.Listener {
         if (outcome == null) prober.probeNow(node);
     }
 
-    /** Applies an operator's order, and sends out the result. */
-    void order(Consumer<Planner> order) {
-        order.accept(Objects.requireNonNull(planner));
-        plan();
+    /**
+     * Applies an operator's order, and completes once no later controller can miss it. It fails with a 503 if this term ends
+     * first, and the successor may then have the order or not.
+     */
+    CompletableFuture<Void> order(Consumer<Planner> order) {
+        if (planner == null || outcome != null || !mayAct(election.registered()))
+            return CompletableFuture.failedFuture(notInOffice());
+        order.accept(planner);
+        publish(planner, clock.nowMillis());
+        prober.probeAllNow();
+        return pendingOrders.add(planner.layout());
     }
 
     @Override
     public void onReport(Report report, @Nullable Report previous) {
-        if (planner == null) {
-            gather();
-        } else if (report.layout().epoch() > epoch) {
+        pendingOrders.onReport(report);
+        if (isOutrankedIn(report)) {
             end(Outcome.OUTRANKED);
+        } else if (planner == null) {
+            gather();
         } else if (feed(planner, report)) {
             plan();
         } else if (previous == null || report.isNewsAfter(previous) || prober.detector.hasSuspects()) {
@@ -147,8 +150,28 @@ final class Controller implements Prober.Listener {
     }
 
     @Override
+    public long epoch() {
+        return campaign.epoch();
+    }
+
+    @Override
     public double requestShare(String node) {
         return planner == null ? 0 : planner.requestShare(node, clock.nowMillis());
+    }
+
+    /**
+     * Of two campaigns, the one that has lost the election yields. A controller in office works on through a rival's campaign,
+     * unless the election has come back to it: that campaign may then never end, and would hold up every order.
+     */
+    private boolean isOutrankedIn(Report report) {
+        if (report.highestEpoch() <= epoch()) return false;
+        return planner == null
+                ? !election.leads()
+                : election.leads() || report.layout().epoch() > epoch();
+    }
+
+    private SluiceException notInOffice() {
+        return AdminClient.noController("[" + settings.name() + "] is not in office");
     }
 
     private void execute(Runnable task) {
@@ -167,6 +190,7 @@ final class Controller implements Prober.Listener {
     private void end(Outcome reason) {
         if (outcome != null) return;
         outcome = reason;
+        pendingOrders.failAll(notInOffice());
         LOG.info("no longer the controller: {}", reason);
     }
 
@@ -178,7 +202,7 @@ final class Controller implements Prober.Listener {
 
     @SuppressWarnings("ReferenceEquality") // Each change makes a new map, so this skips the work when there is none.
     private void watchRegistered() {
-        Map<String, Registration> registered = membership.registered();
+        Map<String, Registration> registered = election.registered();
         if (registered == null || registered == lastRegistered) return;
         lastRegistered = registered;
         registered.values().forEach(node -> prober.add(node.name(), node.transportAddress(), true));
@@ -205,44 +229,17 @@ final class Controller implements Prober.Listener {
     }
 
     private void gather() {
-        boolean waiting = !prober.hasTriedAll() && clock.nowMillis() < gatherUntilMillis;
-        if (fetching || waiting) return;
-        if (lastRegistered.isEmpty()) {
-            if (!membership.leads()) stop();
-            gatherUntilMillis = clock.nowMillis() + GATHER_MILLIS;
-            return;
-        }
-        Report newest = null;
-        for (Report report : prober.reports()) {
-            if (report.layout().isAfter(newest == null ? Stamp.of(inherited) : newest.layout())) newest = report;
-        }
-        if (newest == null) takeOffice();
-        else fetchLayoutOf(newest.registration().name());
+        if (!lastRegistered.isEmpty()) campaign.advance();
+        else if (election.leads()) campaign.prolong();
+        else stop();
     }
 
-    private void fetchLayoutOf(String node) {
-        fetching = true;
-        transport
-                .call(node, Actions.FETCH_LAYOUT, Actions.EMPTY, FETCH_TIMEOUT)
-                .whenCompleteAsync(
-                        (bytes, failure) -> {
-                            if (failure == null)
-                                inherited = LayoutDelta.fromBytes(bytes).applyTo(inherited);
-                            watchMembersOf(inherited);
-                            takeOffice();
-                        },
-                        this::execute);
-    }
-
-    /** The wall clock only makes it likely that this epoch also outranks the nodes that did not answer. */
-    private void takeOffice() {
+    private void takeOffice(Layout inherited) {
+        watchMembersOf(inherited);
         List<Report> reports = prober.reports();
-        long highest =
-                reports.stream().mapToLong(report -> report.layout().epoch()).reduce(inherited.epoch(), Math::max);
-        epoch = Math.max(highest + 1, System.currentTimeMillis());
-        LOG.info("taking office as controller in epoch {}, with {} nodes answering", epoch, reports.size());
+        LOG.info("taking office as controller in epoch {}, with {} nodes answering", epoch(), reports.size());
         Planner fresh = new Planner(
-                settings.name(), epoch, inherited, settings.storeRps(), settings.replaceAfter(), clock.nowMillis());
+                settings.name(), epoch(), inherited, settings.storeRps(), settings.replaceAfter(), clock.nowMillis());
         reports.forEach(report -> feed(fresh, report));
         planner = fresh;
         plan();
@@ -279,22 +276,32 @@ final class Controller implements Prober.Listener {
         Planner current = Objects.requireNonNull(planner);
         long now = clock.nowMillis();
         plannedAtMillis = now;
-        Map<String, Registration> registered = membership.registered();
-        if (registered == null && !prober.detector.hearsMajority(now)) return;
+        Map<String, Registration> registered = election.registered();
+        if (!mayAct(registered)) return;
         if (registered != null && prober.detector.isCutOff(now)) {
             end(Outcome.CUT_OFF);
             return;
         }
-        for (String node : prober.detector.convict(registered == null ? null : registered.keySet(), now)) {
+        for (String node :
+                prober.detector.convict(registered == null ? null : registered.keySet(), election.isRefilling(), now)) {
             LOG.info("node [{}] is gone", node);
             incarnations.remove(node);
             current.onGone(node, now);
         }
+        publish(current, now);
+    }
+
+    private boolean mayAct(@Nullable Map<String, Registration> registered) {
+        return registered != null || prober.detector.hearsMajority(clock.nowMillis());
+    }
+
+    private void publish(Planner current, long now) {
         feedCatalog(current);
         Layout before = current.layout();
         LayoutDelta delta = current.plan(now);
         if (delta == null) return;
         prober.publish(delta, before, current.layout());
+        pendingOrders.onLayout(current.layout());
         if (delta.nodes().containsValue(Optional.empty())) forgetStrangers();
     }
 

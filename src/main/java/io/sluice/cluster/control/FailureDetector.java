@@ -1,6 +1,7 @@
 package io.sluice.cluster.control;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which nodes are gone, from the fate of the controller's probes. A wrong verdict is safe but costs a failover, so a
  * node is convicted only once other nodes have answered probes that were sent after it failed. That tells its trouble from
- * the controller's own.
+ * the controller's own. A controller that is slow hears some nodes late and others later still, so late answers buy the
+ * silent ones more time.
  */
 final class FailureDetector {
     static final long SILENCE_MILLIS = 3_000;
@@ -22,10 +24,20 @@ final class FailureDetector {
 
     private static final long CUT_OFF_MILLIS = 6_000;
 
+    /** One or two nodes that answer late are slow themselves. This many point at the controller. */
+    private static final int LATE_NODES = 3;
+    /** A node may be silent for this many times as long as those took. */
+    private static final int LATENESS_MARGIN = 3;
+
     private static final class Contact {
         long heardAtMillis;
         long answeredProbeSentAtMillis = Long.MIN_VALUE;
         long firstRefusedAtMillis;
+        long firstTimedOutSentAtMillis = Long.MAX_VALUE;
+        /** The last wait for an answer that was long enough to count, and when it ended. */
+        long lateByMillis;
+
+        long lateAtMillis;
         int refusals;
         boolean gone;
         boolean everAnswered;
@@ -56,11 +68,22 @@ final class FailureDetector {
     void onAnswer(String node, long sentAtMillis, long nowMillis) {
         Contact contact = Objects.requireNonNull(contacts.get(node));
         if (!contact.everAnswered) lastFirstAnswerAtMillis = nowMillis;
+        long waitedMillis = nowMillis - Math.min(sentAtMillis, contact.firstTimedOutSentAtMillis);
+        contact.firstTimedOutSentAtMillis = Long.MAX_VALUE;
+        if (!contact.gone && contact.refusals == 0 && waitedMillis * LATENESS_MARGIN > SILENCE_MILLIS) {
+            contact.lateByMillis = waitedMillis;
+            contact.lateAtMillis = nowMillis;
+        }
         contact.everAnswered = true;
         contact.heardAtMillis = nowMillis;
         contact.answeredProbeSentAtMillis = sentAtMillis;
         contact.refusals = 0;
         contact.gone = false;
+    }
+
+    void onTimeout(String node, long sentAtMillis) {
+        Contact contact = Objects.requireNonNull(contacts.get(node));
+        contact.firstTimedOutSentAtMillis = Math.min(contact.firstTimedOutSentAtMillis, sentAtMillis);
     }
 
     /** Returns whether this is news, which calls for asking for witnesses at once. */
@@ -76,13 +99,17 @@ final class FailureDetector {
      * Returns the nodes that are newly gone.
      *
      * @param registered the nodes that the coordinator lists, or null unless it vouches for this controller
+     * @param refilling whether live nodes may be missing from that list
      */
-    List<String> convict(@Nullable Set<String> registered, long nowMillis) {
+    List<String> convict(@Nullable Set<String> registered, boolean refilling, long nowMillis) {
         List<String> convicted = new ArrayList<>();
+        long allowanceMillis = allowanceMillis(nowMillis);
         contacts.forEach((node, contact) -> {
-            if (contact.gone || !(contact.refuses() || nowMillis - silentSince(contact) >= SILENCE_MILLIS)) return;
-            if ((registered != null && !registered.contains(node)) || hasWitnesses(contact, registered != null))
-                convicted.add(node);
+            boolean silent = nowMillis - silentSince(contact) >= SILENCE_MILLIS
+                    && nowMillis - contact.heardAtMillis >= allowanceMillis;
+            if (contact.gone || !(contact.refuses() || silent)) return;
+            boolean dropped = registered != null && !registered.contains(node) && (contact.refuses() || !refilling);
+            if (dropped || hasWitnesses(contact, registered != null)) convicted.add(node);
         });
         convicted.forEach(node -> Objects.requireNonNull(contacts.get(node)).gone = true);
         suspects = count(contact -> !contact.gone && contact.refusals > 0) > 0;
@@ -107,6 +134,17 @@ final class FailureDetector {
     boolean isCutOff(long nowMillis) {
         return 2 * count(contact -> !contact.gone && nowMillis - silentSince(contact) >= CUT_OFF_MILLIS)
                 > count(contact -> !contact.gone);
+    }
+
+    /** The silence that this controller's own slowness may explain. Nodes that never answer do not add to it. */
+    private long allowanceMillis(long nowMillis) {
+        return contacts.values().stream()
+                .filter(contact -> contact.lateByMillis > 0 && nowMillis - contact.lateAtMillis < SILENCE_MILLIS)
+                .map(contact -> contact.lateByMillis * LATENESS_MARGIN)
+                .sorted(Comparator.reverseOrder())
+                .skip(LATE_NODES - 1)
+                .findFirst()
+                .orElse(0L);
     }
 
     /** A new controller takes seconds to connect to hundreds of nodes. Those whose turn has not come are not silent. */

@@ -84,15 +84,16 @@ final class Office implements AutoCloseable {
         return held;
     }
 
-    /** Fails with a 503 unless this node is the controller. */
+    /** See {@link Controller#order}. It fails with a 503 unless this node is the controller. */
     CompletableFuture<Void> order(Consumer<Planner> order) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    if (controller == null || !controller.isPlanning())
-                        throw AdminClient.noController("[" + settings.name() + "] has stepped down");
-                    controller.order(order);
-                },
-                thread);
+        return CompletableFuture.completedFuture(order)
+                .thenComposeAsync(
+                        _ -> {
+                            if (controller == null)
+                                throw AdminClient.noController("[" + settings.name() + "] has stepped down");
+                            return controller.order(order);
+                        },
+                        thread);
     }
 
     @Override
@@ -131,7 +132,15 @@ final class Office implements AutoCloseable {
             gaveWayAtNanos = now;
             membership.giveWay();
         } else if (controller == null && now - endedAtNanos >= REST_NANOS) {
-            controller = new Controller(settings, agent.layout(), transport, addresses, catalog, membership, thread);
+            controller = new Controller(
+                    settings,
+                    agent,
+                    transport,
+                    addresses,
+                    catalog,
+                    membership,
+                    new ControllerClock(System::nanoTime),
+                    thread);
         }
     }
 

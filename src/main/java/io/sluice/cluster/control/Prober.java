@@ -37,6 +37,8 @@ final class Prober {
 
         void onRefusal();
 
+        long epoch();
+
         /** See {@link Probe#requestShare}. */
         double requestShare(String node);
     }
@@ -124,6 +126,11 @@ final class Prober {
         if (peer != null) probeNow(peer);
     }
 
+    /** Those that do not answer have a probe under way, or are soon due for one. */
+    void probeAllNow() {
+        peers.values().stream().filter(peer -> peer.answering).forEach(this::probeNow);
+    }
+
     void probeThoseDue() {
         long now = clock.nowMillis();
         long greetings = peers.values().stream()
@@ -161,7 +168,11 @@ final class Prober {
                 .call(
                         peer.name,
                         Actions.PROBE,
-                        new Probe(known == null ? 0 : known.number(), listener.requestShare(peer.name), deltas)
+                        new Probe(
+                                        listener.epoch(),
+                                        known == null ? 0 : known.number(),
+                                        listener.requestShare(peer.name),
+                                        deltas)
                                 .toBytes(),
                         TIMEOUT)
                 .thenApply(reply -> Report.fromBytes(reply, known))
@@ -186,6 +197,8 @@ final class Prober {
                 aFew().forEach(this::probeNow);
             }
             listener.onRefusal();
+        } else {
+            detector.onTimeout(peer.name, peer.sentAtMillis);
         }
         peer.inFlight = false;
         if (peer.wanted) probeNow(peer);

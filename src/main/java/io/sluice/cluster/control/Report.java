@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number never repeats, even after a restart
  * @param layout the one that the node has now
+ * @param highestEpoch of any controller that has probed it
  * @param unreachable the nodes that it cannot reach
  */
 record Report(
         long number,
         Registration registration,
         Stamp layout,
+        long highestEpoch,
         boolean leaving,
         List<String> unreachable,
         NodeStatus status) {
@@ -31,6 +33,7 @@ record Report(
                 in.number(),
                 base == null ? Registration.readFrom(in) : base.registration,
                 Stamp.readFrom(in),
+                in.number(),
                 in.flag(),
                 in.strings(),
                 StatusDelta.read(base == null ? StatusDelta.NOTHING : base.status, in));
@@ -40,7 +43,7 @@ record Report(
         Encoder out = new Encoder().flag(base != null).number(number);
         if (base == null) registration.writeTo(out);
         layout.writeTo(out);
-        out.flag(leaving).strings(unreachable);
+        out.number(highestEpoch).flag(leaving).strings(unreachable);
         StatusDelta.write(base == null ? StatusDelta.NOTHING : base.status, status, out);
         return out.toBytes();
     }

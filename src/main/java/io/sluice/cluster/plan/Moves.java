@@ -33,6 +33,11 @@ final class Moves {
         else if (shard.pin == Pin.NONE) shard.pin = Pin.COPIES;
     }
 
+    static boolean isPinned(ShardState shard, NodeState from, NodeState to) {
+        if (shard.pin == Pin.NONE || from.equals(to) || !shard.goal().contains(to)) return false;
+        return !shard.goal().contains(from) || (shard.pin == Pin.COPIES_AND_PRIMARY && shard.isMeantToLead(to));
+    }
+
     private static void refuseIf(boolean wrong, String reason) {
         if (wrong) throw SluiceException.illegalArgument("cannot move the shard: " + reason);
     }

@@ -178,6 +178,12 @@ public final class Planner {
         state.touch(shard);
     }
 
+    /** Whether the shard's goal already is what that move would make it. */
+    public boolean hasMove(ShardId id, String from, String to) {
+        ShardState shard = state.shards.get(id);
+        return shard != null && Moves.isPinned(shard, state.node(from), state.node(to));
+    }
+
     public void drain(String name, boolean draining) {
         NodeState node = state.node(name);
         node.draining = draining;

@@ -21,17 +21,12 @@ import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.indices.Bodies;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.security.Role;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 
-/** Moving a copy and draining a node. Both answer once the controller has taken the order, and the work follows. */
+/** Moving a copy and draining a node. Both answer once every live node has the order, and the work follows. */
 public final class PlacementEndpoints {
     private static final String DRAIN = "/_nodes/{node}/_drain";
-    private static final int DRAIN_ATTEMPTS = 4;
-    private static final Executor AFTER_A_HAND_OVER = CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
 
     private final IndexResolver resolver;
     private final ClusterView cluster;
@@ -101,24 +96,7 @@ public final class PlacementEndpoints {
     private CompletableFuture<RestResponse> drain(RestRequest request) {
         String node = knownNode(request);
         boolean draining = !request.method().equals("DELETE");
-        return orderDrain(node, draining, DRAIN_ATTEMPTS).thenCompose(_ -> progress(node));
-    }
-
-    /**
-     * The order reaches this node with the next layout. A controller that is handing over can take it too late for its successor,
-     * so it is given again unless it shows there and stays.
-     */
-    private CompletableFuture<Void> orderDrain(String node, boolean draining, int attemptsLeft) {
-        return admin.drain(node, draining)
-                .thenCompose(_ -> health.await(
-                        IndexExpression.EVERYTHING,
-                        now -> isDraining(now.layout(), node) == draining,
-                        Duration.ofSeconds(1)))
-                .thenComposeAsync(
-                        _ -> isDraining(cluster.layout(), node) == draining || attemptsLeft == 1
-                                ? CompletableFuture.completedFuture(null)
-                                : orderDrain(node, draining, attemptsLeft - 1),
-                        AFTER_A_HAND_OVER);
+        return admin.drain(node, draining).thenCompose(_ -> progress(node));
     }
 
     private String knownNode(RestRequest request) {

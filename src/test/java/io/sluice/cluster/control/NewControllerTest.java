@@ -1,0 +1,93 @@
+package io.sluice.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A controller does not blame other nodes for its own slowness, and still fails over those that are gone. */
+class NewControllerTest {
+    private static final String NEXT = "n000";
+    private static final String VICTIM = "n001";
+
+    @Test
+    void nodesThatHaveNotYetRegisteredAgainAreNotGone() {
+        try (var cluster = new ControlledCluster(300)) {
+            List<String> first = cluster.names.subList(0, 9);
+            long connectedAt = cluster.nowMillis() + 5_000;
+            cluster.network = (from, to, _) ->
+                    !from.equals(NEXT) || first.contains(to) ? 1 : Math.max(1, connectedAt - cluster.nowMillis());
+            cluster.restartCoordinator(first);
+            cluster.elect(NEXT);
+            cluster.runFor(6_000);
+            cluster.register(cluster.names);
+            cluster.runFor(10_000);
+            assertThat(cluster.convicted).isEmpty();
+            assertThat(cluster.layoutOf(VICTIM).controller()).isEqualTo(NEXT);
+        }
+    }
+
+    @Test
+    void theLastToBeHeardByAnOverloadedControllerAreNotGone() {
+        try (var cluster = new ControlledCluster(300)) {
+            cluster.elect(NEXT);
+            cluster.runFor(2_000);
+            overload(cluster, 4_000);
+            cluster.runFor(15_000);
+            assertThat(cluster.convicted).isEmpty();
+        }
+    }
+
+    @Test
+    void anOverloadedControllerFailsAKilledNodeOverAtOnceAndAPausedOneSoon() {
+        try (var cluster = new ControlledCluster(300)) {
+            cluster.elect(NEXT);
+            cluster.runFor(2_000);
+            overload(cluster, 4_000);
+            cluster.kill(VICTIM);
+            cluster.pause("n002");
+            assertThat(cluster.runUntil(() -> cluster.convicted.contains(VICTIM)))
+                    .isLessThan(700);
+            // Three seconds after the last late answer.
+            assertThat(cluster.runUntil(() -> cluster.convicted.contains("n002")))
+                    .isLessThan(7_100);
+        }
+    }
+
+    @Test
+    void aNodeKilledWithTheOldControllerIsGoneAtOnce() {
+        try (var cluster = new ControlledCluster(12)) {
+            cluster.kill(cluster.names.getLast());
+            cluster.kill(VICTIM);
+            cluster.restartCoordinator(List.of(NEXT));
+            cluster.elect(NEXT);
+            assertThat(cluster.runUntil(() -> cluster.convicted.contains(VICTIM)))
+                    .isLessThan(100);
+        }
+    }
+
+    @Test
+    void aNodePausedWithTheOldControllerIsGoneAfterThreeSeconds() {
+        for (int size : new int[] {3, 12}) {
+            try (var cluster = new ControlledCluster(size)) {
+                List<String> paused = List.of(VICTIM, cluster.names.getLast());
+                paused.forEach(cluster::pause);
+                cluster.register(cluster.names.stream()
+                        .filter(node -> !paused.contains(node))
+                        .toList());
+                cluster.elect(NEXT);
+                assertThat(cluster.runUntil(() -> cluster.convicted.contains(VICTIM)))
+                        .isLessThan(3_100);
+            }
+        }
+    }
+
+    /** The last third of its connections stall, and come back one after another. A call that waits too long is lost. */
+    private static void overload(ControlledCluster cluster, long longestMillis) {
+        long start = cluster.nowMillis();
+        cluster.network = (from, to, _) -> {
+            long backAt = start + longestMillis * (Integer.parseInt(to.substring(1)) - 200) / 100;
+            return from.equals(NEXT) ? Math.max(1, backAt - cluster.nowMillis()) : 1;
+        };
+    }
+}
