@@ -135,6 +135,7 @@
       <artifactId>curator-recipes</artifactId>
       <version>5.9.0</version>
     </dependency>
+    <!-- ZooKeeper's server needs these two, and leaves it to whoever embeds it to supply them. -->
     <dependency>
       <groupId>io.dropwizard.metrics</groupId>
       <artifactId>metrics-core</artifactId>
