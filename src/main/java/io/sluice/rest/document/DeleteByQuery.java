@@ -45,7 +45,6 @@ final class DeleteByQuery {
     private final boolean proceed;
     private final boolean refresh;
     private final long startMillis = System.currentTimeMillis();
-    private final CompletableFuture<RestResponse> answer = new CompletableFuture<>();
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private int status = 200;
     private long total;
@@ -84,8 +83,8 @@ final class DeleteByQuery {
         if (maxDocs < 1) throw SluiceException.illegalArgument("[max_docs] must be at least 1");
     }
 
-    /** Cancelling the future stops the run after its current page. */
     CompletableFuture<RestResponse> start(CompletableFuture<List<IndexTarget>> targets) {
+        CompletableFuture<RestResponse> answer = new CompletableFuture<>();
         Thread.startVirtualThread(() -> {
             try {
                 answer.complete(run(targets.join()));
@@ -148,7 +147,7 @@ final class DeleteByQuery {
     private void empty(Shard shard) throws InterruptedException {
         long through = shard.start().join().token().seqNo(shard.id());
         long after = -1;
-        while (deleted < maxDocs && failures.isEmpty() && !answer.isDone()) {
+        while (deleted < maxDocs && failures.isEmpty()) {
             int size = (int) Math.min(PAGE, maxDocs - deleted);
             List<Document> page = documents(router.find(
                             shard.index(), shard.id(), new Matches(shard.query(), startMillis, after, through, size))
@@ -177,7 +176,7 @@ final class DeleteByQuery {
 
     private void delete(Shard shard, List<Item> page) throws InterruptedException {
         List<Item> left = page;
-        for (int waited = 0; !left.isEmpty() && !answer.isDone(); waited++) {
+        for (int waited = 0; !left.isEmpty(); waited++) {
             if (waited > 0) {
                 retries++;
                 Thread.sleep(Duration.ofSeconds(1));
