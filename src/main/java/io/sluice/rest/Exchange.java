@@ -204,7 +204,7 @@ final class Exchange {
     }
 
     private void await(Route route, CompletableFuture<RestResponse> outcome) {
-        outcome.thenApply(presentation::render)
+        outcome.thenApply(response -> presentation.render(route, response))
                 .whenComplete((response, failure) -> context.runOnContext(_ -> {
                     if (failure == null) deliver(route, response);
                     else refuse(failure);

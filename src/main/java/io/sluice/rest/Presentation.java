@@ -32,12 +32,14 @@ record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath)
                 request.flag("pretty", false), request.flag("error_trace", false), request.list("filter_path"));
     }
 
-    RestResponse render(RestResponse response) {
+    RestResponse render(Route route, RestResponse response) {
+        // Any other answer may be a document, whose own fields can have the names of an error's.
+        boolean itemTraces = errorTrace && route.failsByItem();
         boolean json = response.contentType().equals(RestResponse.JSON) && response.body().length > 0;
-        if (!json || (!pretty && !errorTrace && filterPath.isEmpty())) return response;
+        if (!json || (!pretty && !itemTraces && filterPath.isEmpty())) return response;
         try {
             JsonNode tree = EXACT.readTree(response.body());
-            if (errorTrace) addItemTraces(tree);
+            if (itemTraces) addItemTraces(tree);
             return write(response.status(), new FilterPath(filterPath).apply(tree))
                     .withLastCheck(response.lastCheck());
         } catch (IOException e) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param name its label in metrics
  * @param params the query parameters that it takes. Any other is refused before the handler runs.
  * @param takesBody whether it takes a body. One that would be ignored is refused.
+ * @param failsByItem whether a successful answer lists items, each of which may be an error
  * @param hasRoom null unless overload refuses its requests before they are read
  */
 public record Route(
@@ -28,6 +29,7 @@ public record Route(
         List<Address> addresses,
         Set<String> params,
         boolean takesBody,
+        boolean failsByItem,
         @Nullable BooleanSupplier hasRoom,
         Handler handler) {
 
@@ -54,6 +56,7 @@ public record Route(
         private final List<Address> addresses = new ArrayList<>();
         private final Set<String> params = new HashSet<>();
         private boolean takesBody;
+        private boolean failsByItem;
         private @Nullable BooleanSupplier hasRoom;
 
         private Builder(String name, Role role) {
@@ -83,6 +86,11 @@ public record Route(
             return this;
         }
 
+        public Builder failsByItem() {
+            failsByItem = true;
+            return this;
+        }
+
         /** Its requests get a 429, unread, while there is no room for them or the network thread is behind. */
         public Builder shedUnless(BooleanSupplier room) {
             hasRoom = room;
@@ -90,7 +98,8 @@ public record Route(
         }
 
         public Route to(Handler handler) {
-            return new Route(name, role, List.copyOf(addresses), Set.copyOf(params), takesBody, hasRoom, handler);
+            return new Route(
+                    name, role, List.copyOf(addresses), Set.copyOf(params), takesBody, failsByItem, hasRoom, handler);
         }
     }
 }

@@ -65,6 +65,11 @@ class RestServerTest {
                         .on("GET POST HEAD", "/{index}/_search")
                         .body()
                         .to(request -> CompletableFuture.completedFuture(RestResponse.json(200, request.body()))),
+                Route.named("mget", Role.READ)
+                        .on("POST", "/_mget")
+                        .body()
+                        .failsByItem()
+                        .to(request -> CompletableFuture.completedFuture(RestResponse.json(200, request.body()))),
                 Route.named("hold_write", Role.WRITE)
                         .on("POST", "/_hold")
                         .body()
@@ -309,6 +314,19 @@ class RestServerTest {
         assertThat(send(request("POST", "/items/_search?filter_path=" + filter, answer))
                         .body())
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void errorTraceAddsToFailedItemsAndLeavesADocumentThatLooksLikeThemAlone() throws Exception {
+        String answer = "{\"docs\": [{\"error\": {\"type\": \"some_exception\", \"reason\": \"why\"}}]}";
+
+        assertThat(json(send(request("POST", "/_mget?error_trace=true", answer)))
+                        .at("/docs/0/error/stack_trace")
+                        .asText())
+                .isEqualTo("SomeException[why]");
+        assertThat(send(request("POST", "/items/_search?error_trace=true", answer))
+                        .body())
+                .isEqualTo(answer);
     }
 
     @Test

@@ -43,6 +43,7 @@ final class GetEndpoints {
                         .on("GET POST", "/_mget", "/{index}/_mget")
                         .params("stored_fields", "token")
                         .body()
+                        .failsByItem()
                         .to(this::multiGet));
     }
 

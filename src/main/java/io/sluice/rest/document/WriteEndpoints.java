@@ -41,6 +41,7 @@ final class WriteEndpoints {
                         .params(SOURCE)
                         .params("pipeline", "require_alias")
                         .body()
+                        .failsByItem()
                         .to(this::bulk),
                 indexing("index")
                         .on("PUT POST", "/{index}/_doc/{id}")

@@ -47,6 +47,7 @@ public final class SearchEndpoints {
                 .params(SearchParameters.PER_REQUEST)
                 .params("max_concurrent_searches")
                 .body()
+                .failsByItem()
                 .shedUnless(searches.service()::admits)
                 .to(request -> MultiSearch.run(searches, request)));
         return routes;
