@@ -8,6 +8,7 @@ import io.sluice.common.SourceFilter;
 import io.sluice.common.Token;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,13 @@ public record RestRequest(String method, Map<String, String> params, byte[] body
             if (!part.isBlank()) values.add(part.strip());
         }
         return values;
+    }
+
+    /** The keys in {@code routing}, which keep their spaces as they do in a write, or they would lead to another shard. */
+    public List<String> routingKeys() {
+        String value = params.get("routing");
+        if (value == null) return List.of();
+        return Arrays.stream(value.split(",", -1)).filter(key -> !key.isEmpty()).toList();
     }
 
     /** The token that the client presented, an empty one if it only asks for one, or null. */

@@ -71,7 +71,7 @@ final class DeleteByQuery {
             throw SluiceException.illegalArgument("[wait_for_completion=false] is not supported");
         this.router = router;
         this.query = body.get("query");
-        this.routing = request.list("routing");
+        this.routing = request.routingKeys();
         this.maxDocs = request.number(
                 "max_docs",
                 body.has("max_docs")

@@ -85,7 +85,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
         Token token = Objects.requireNonNullElse(parameters.request().token(), Token.EMPTY);
         return resolver.resolve(IndexExpression.of(request), maxStaleness).thenApply(targets -> {
             for (IndexTarget target : targets) requireWindow(body.request(), target.index());
-            List<ShardRef> shards = shards(targets, request.list("routing"), preference, token);
+            List<ShardRef> shards = shards(targets, request.routingKeys(), preference, token);
             return search(parameters, body, shards, preference, maxStaleness.toMillis(), null, started);
         });
     }

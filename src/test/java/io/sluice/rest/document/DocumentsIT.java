@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The document endpoints of a real cluster. Single quotes stand for double ones. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -135,6 +137,22 @@ class DocumentsIT {
                         .path("_routing")
                         .asText())
                 .isEqualTo("seller");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"acme%20", "%20nova"})
+    void aRoutingKeyKeepsItsSpacesInEveryRequest(String key) {
+        String index = "/spaced-" + key.replace("%20", "");
+        create(index.substring(1), "{'settings':{'number_of_shards':7,'number_of_replicas':0}}");
+        call("PUT", index + "/_doc/1?refresh&routing=" + key, "{}").ok();
+        assertThat(CLUSTER.get(index + "/_count?routing=" + key)
+                        .ok()
+                        .path("count")
+                        .asInt())
+                .isEqualTo(1);
+        JsonNode answer = call("POST", index + "/_delete_by_query?routing=" + key, "{'query':{'match_all':{}}}")
+                .ok();
+        assertThat(answer.path("deleted").asInt()).isEqualTo(1);
     }
 
     @Test
