@@ -8,8 +8,10 @@ import io.sluice.common.Wildcards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Names, aliases, wildcards and {@code -exclusions}, with the options that say what may be missing.
@@ -103,7 +105,7 @@ public record IndexExpression(
     }
 
     private List<IndexTarget> targets(Catalog catalog, boolean throughAliases) {
-        SortedMap<String, IndexTarget> found = new TreeMap<>();
+        List<Way> taken = new ArrayList<>();
         boolean wildcardSeen = false;
         for (String part : parts) {
             if (part.startsWith("_")) {
@@ -116,32 +118,38 @@ public record IndexExpression(
             String name = excludes ? part.substring(1) : part;
             boolean wildcard = Wildcards.isPattern(name);
             wildcardSeen |= wildcard;
-            List<IndexTarget> matches = matching(catalog, name);
+            List<Way> matches = ways(catalog, name);
             if (wildcard) {
                 matches = matches.stream()
                         .filter(match -> match.index().closed() ? expandClosed : expandOpen)
                         .toList();
             }
-            if (!throughAliases
-                    && matches.stream().anyMatch(match -> !match.aliases().isEmpty())) {
+            if (!throughAliases && matches.stream().anyMatch(Way::isAlias)) {
                 if (!wildcard && !ignoreUnavailable) {
                     throw SluiceException.illegalArgument("The provided expression [" + name
                             + "] matches an alias, specify the corresponding concrete indices instead.");
                 }
-                matches = matches.stream()
-                        .filter(match -> match.aliases().isEmpty())
-                        .toList();
+                matches = matches.stream().filter(match -> !match.isAlias()).toList();
             }
             if (matches.isEmpty() && !excludes && !(wildcard ? allowNoIndices : ignoreUnavailable)) {
                 throw SluiceException.indexNotFound(name);
             }
-            for (IndexTarget match : matches) {
-                if (excludes) found.remove(match.index().name());
-                else found.merge(match.index().name(), match, IndexTarget::union);
-            }
+            if (excludes) exclude(matches, wildcard, taken);
+            else taken.addAll(matches);
         }
+        SortedMap<String, IndexTarget> found = new TreeMap<>();
+        for (Way way : taken) found.merge(way.index().name(), way.target(), IndexTarget::union);
         if (found.isEmpty() && !allowNoIndices) throw SluiceException.indexNotFound(String.join(",", parts));
         return List.copyOf(found.values());
+    }
+
+    /** As in OpenSearch, an alias's own name takes away only that alias, and its indices may still be reached in other ways. */
+    private static void exclude(List<Way> matches, boolean wildcard, List<Way> taken) {
+        Set<String> names = matches.stream()
+                .map(match -> wildcard ? match.index().name() : match.name())
+                .collect(Collectors.toSet());
+        taken.removeIf(
+                way -> names.contains(way.name()) || names.contains(way.index().name()));
     }
 
     public List<IndexMetadata> indices(Catalog catalog) {
@@ -153,16 +161,26 @@ public record IndexExpression(
         return targets(catalog, false).stream().map(IndexTarget::index).toList();
     }
 
+    /** An index as its own name, or one alias, reaches it. */
+    record Way(String name, IndexMetadata index) {
+        boolean isAlias() {
+            return !name.equals(index.name());
+        }
+
+        IndexTarget target() {
+            return new IndexTarget(index, isAlias() ? List.of(index.aliases().get(name)) : List.of());
+        }
+    }
+
     /** Each way in which the name or pattern reaches an index. */
-    static List<IndexTarget> matching(Catalog catalog, String pattern) {
+    static List<Way> ways(Catalog catalog, String pattern) {
         IndexMetadata named = catalog.indices().get(pattern);
-        if (named != null) return List.of(new IndexTarget(named, List.of()));
-        List<IndexTarget> matches = new ArrayList<>();
+        if (named != null) return List.of(new Way(pattern, named));
+        List<Way> matches = new ArrayList<>();
         for (IndexMetadata index : catalog.indices().values()) {
-            if (Wildcards.matches(pattern, index.name())) matches.add(new IndexTarget(index, List.of()));
+            if (Wildcards.matches(pattern, index.name())) matches.add(new Way(index.name(), index));
             for (Map.Entry<String, JsonNode> alias : index.aliases().properties()) {
-                if (Wildcards.matches(pattern, alias.getKey()))
-                    matches.add(new IndexTarget(index, List.of(alias.getValue())));
+                if (Wildcards.matches(pattern, alias.getKey())) matches.add(new Way(alias.getKey(), index));
             }
         }
         return matches;

@@ -103,8 +103,8 @@ public final class IndexResolver {
     }
 
     private static List<IndexTarget> named(Catalog catalog, String name) {
-        List<IndexTarget> targets = Wildcards.isPattern(name) ? List.of() : IndexExpression.matching(catalog, name);
-        if (targets.isEmpty()) throw SluiceException.indexNotFound(name);
-        return targets;
+        List<IndexExpression.Way> ways = Wildcards.isPattern(name) ? List.of() : IndexExpression.ways(catalog, name);
+        if (ways.isEmpty()) throw SluiceException.indexNotFound(name);
+        return ways.stream().map(IndexExpression.Way::target).toList();
     }
 }
