@@ -14,7 +14,9 @@ import java.time.format.ResolverStyle;
 import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalField;
 import java.time.temporal.TemporalQueries;
+import java.time.temporal.WeekFields;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -36,14 +38,15 @@ sealed interface DateLayout {
             case "year_month" -> Calendar.of("uuuu-MM");
             case "year" -> Calendar.of("uuuu");
             case "basic_date" -> Calendar.of("uuuuMMdd");
-            case "basic_date_time" -> Calendar.of("uuuuMMdd'T'HHmmss.SSSXX");
-            case "basic_date_time_no_millis" -> Calendar.of("uuuuMMdd'T'HHmmssXX");
-            case "date_time" -> Calendar.withFraction("XXX");
-            case "date_time_no_millis" -> Calendar.of("uuuu-MM-dd'T'HH:mm:ssXXX");
+            case "basic_date_time" -> Calendar.timestamp(Calendar.BASIC_SECONDS, true, "XX");
+            case "basic_date_time_no_millis" -> Calendar.timestamp(Calendar.BASIC_SECONDS, false, "XX");
+            case "date_time" -> Calendar.timestamp(Calendar.SECONDS, true, "XXX");
+            case "date_time_no_millis" -> Calendar.timestamp(Calendar.SECONDS, false, "XXX");
             case "date_hour" -> Calendar.of("uuuu-MM-dd'T'HH");
             case "date_hour_minute" -> Calendar.of("uuuu-MM-dd'T'HH:mm");
             case "date_hour_minute_second" -> Calendar.of("uuuu-MM-dd'T'HH:mm:ss");
-            case "date_hour_minute_second_millis", "date_hour_minute_second_fraction" -> Calendar.withFraction("");
+            case "date_hour_minute_second_millis", "date_hour_minute_second_fraction" ->
+                Calendar.timestamp(Calendar.SECONDS, true, "");
             default -> {
                 try {
                     if (name.isBlank()) throw new IllegalArgumentException("it is empty");
@@ -83,21 +86,26 @@ sealed interface DateLayout {
     /** Calendar fields. Those left out of a time are zero, or their largest when rounding up. */
     record Calendar(DateTimeFormatter parser, DateTimeFormatter printer) implements DateLayout {
         private static final String SECONDS = "uuuu-MM-dd'T'HH:mm:ss";
+        private static final String BASIC_SECONDS = "uuuuMMdd'T'HHmmss";
+        /** The root locale's names with ISO 8601's weeks, which are Germany's. Its own weeks start on Sunday. */
+        private static final Locale ISO_WEEKS = Locale.forLanguageTag("und-u-rg-dezzzz");
 
         static Calendar of(String pattern) {
             DateTimeFormatter both = strict(new DateTimeFormatterBuilder().appendPattern(pattern));
             return new Calendar(both, both);
         }
 
-        static Calendar withFraction(String zonePattern) {
-            var parser = new DateTimeFormatterBuilder()
-                    .appendPattern(SECONDS)
-                    .optionalStart()
-                    .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
-                    .optionalEnd()
-                    .appendPattern(zonePattern);
+        /** It prints an offset by the pattern, if any, and then reads +01, +0100, +01:00 or none. */
+        static Calendar timestamp(String seconds, boolean fraction, String offsetPattern) {
+            var parser = new DateTimeFormatterBuilder().appendPattern(seconds);
+            if (fraction)
+                parser.optionalStart()
+                        .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+                        .optionalEnd();
+            if (!offsetPattern.isEmpty()) parser.optionalStart().parseLenient().appendOffset("+HH", "Z");
             return new Calendar(
-                    strict(parser), of(SECONDS + ".SSS" + zonePattern).printer());
+                    strict(parser),
+                    of(seconds + (fraction ? ".SSS" : "") + offsetPattern).printer());
         }
 
         static Calendar optionalTime(boolean padded) {
@@ -106,7 +114,7 @@ sealed interface DateLayout {
                     .appendValue(
                             ChronoField.YEAR,
                             padded ? 4 : 1,
-                            padded ? 4 : 9,
+                            padded ? 4 : 5,
                             padded ? SignStyle.EXCEEDS_PAD : SignStyle.NORMAL)
                     .optionalStart()
                     .appendLiteral('-')
@@ -140,11 +148,11 @@ sealed interface DateLayout {
                     .optionalEnd()
                     .optionalStart()
                     .appendOffset("+HHmm", "Z");
-            return new Calendar(strict(parser), withFraction("XXX").printer());
+            return new Calendar(strict(parser), timestamp(SECONDS, true, "XXX").printer());
         }
 
         private static DateTimeFormatter strict(DateTimeFormatterBuilder builder) {
-            return builder.toFormatter(Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
+            return builder.toFormatter(ISO_WEEKS).withResolverStyle(ResolverStyle.STRICT);
         }
 
         @Override
@@ -160,7 +168,7 @@ sealed interface DateLayout {
                 // Resolving an hour fills in the smaller units with zeros, which hides that they were left out.
                 TemporalAccessor given = roundUp ? parser.parseUnresolved(text, new ParsePosition(0)) : fields;
                 LocalTime time = LocalTime.of(
-                        get(fields, ChronoField.HOUR_OF_DAY, roundUp ? 23 : 0),
+                        get(fields, ChronoField.HOUR_OF_DAY, get(fields, ChronoField.HOUR_OF_AMPM, roundUp ? 23 : 0)),
                         get(given, ChronoField.MINUTE_OF_HOUR, roundUp ? 59 : 0),
                         get(given, ChronoField.SECOND_OF_MINUTE, roundUp ? 59 : 0),
                         get(given, ChronoField.NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
@@ -179,14 +187,22 @@ sealed interface DateLayout {
         private static LocalDate date(TemporalAccessor fields) {
             LocalDate whole = fields.query(TemporalQueries.localDate());
             if (whole != null) return whole;
-            int year = get(fields, ChronoField.YEAR, get(fields, ChronoField.YEAR_OF_ERA, 1970));
+            // YYYY is the year of a week, but is often written for yyyy.
+            int weekYear = get(fields, WeekFields.ISO.weekBasedYear(), 1970);
+            int year = get(fields, ChronoField.YEAR, get(fields, ChronoField.YEAR_OF_ERA, weekYear));
+            TemporalField week = WeekFields.ISO.weekOfWeekBasedYear();
+            if (fields.isSupported(week) && !fields.isSupported(ChronoField.MONTH_OF_YEAR)) {
+                return LocalDate.of(year, 1, 4)
+                        .with(week, fields.get(week))
+                        .with(ChronoField.DAY_OF_WEEK, get(fields, ChronoField.DAY_OF_WEEK, 1));
+            }
             if (fields.isSupported(ChronoField.DAY_OF_YEAR))
                 return LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
             return LocalDate.of(
                     year, get(fields, ChronoField.MONTH_OF_YEAR, 1), get(fields, ChronoField.DAY_OF_MONTH, 1));
         }
 
-        private static int get(TemporalAccessor fields, ChronoField field, int fallback) {
+        private static int get(TemporalAccessor fields, TemporalField field, int fallback) {
             return fields.isSupported(field) ? fields.get(field) : fallback;
         }
     }
