@@ -125,7 +125,7 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
                 + "] has been exceeded due to object field [" + prefix.substring(0, prefix.length() - 1) + "]");
     }
 
-    private static SluiceException conflict(String name, String parameter, Object was, Object is) {
+    static SluiceException conflict(String name, String parameter, Object was, Object is) {
         return SluiceException.illegalArgument(
                 "Mapper for [" + name + "] conflicts with existing mapper: Cannot update parameter [" + parameter
                         + "] from [" + was + "] to [" + is + "]");

@@ -165,6 +165,9 @@ public final class Schema {
     private Schema merge(ObjectNode addition, boolean keepExisting) {
         var merged = new Schema(rules, new MappingMerger(rules.maxDepth(), keepExisting).merge(mappings(), addition));
         MappingMerger.requireCompatible(root, merged.root, "_doc");
+        // A document that was written without a key could no longer be read, updated or deleted by its id.
+        if (merged.routingRequired() != routingRequired())
+            throw MappingMerger.conflict("_routing", "required", routingRequired(), merged.routingRequired());
         return merged;
     }
 

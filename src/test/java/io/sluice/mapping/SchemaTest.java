@@ -78,6 +78,16 @@ class SchemaTest {
     }
 
     @Test
+    void whetherRoutingIsRequiredCannotChange() {
+        ObjectNode required = json("{'_routing': {'required': true}}");
+        assertRefused(() -> BASE.merge(required), "illegal_argument", "[required] from [false] to [true]");
+        Schema routed = Schema.of(Json.object(), required);
+        assertRefused(() -> routed.merge(json("{'_routing': {'required': false}}")), "illegal_argument", "[_routing]");
+        assertThat(routed.merge(required).merge(BASE.mappings()).routingRequired())
+                .isTrue();
+    }
+
+    @Test
     void theFirstDynamicMappingOfAFieldWins() {
         ObjectNode late = json(
                 "{'properties': {'title': {'type': 'long'}, 'title.x': {'type': 'long'}, 'seller': {'type': 'long'}}}");
