@@ -3,6 +3,7 @@ package io.sluice.rest;
 import io.sluice.common.SluiceException;
 import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -82,6 +83,8 @@ final class RequestBody {
             for (byte[] block = in.readNBytes(BLOCK_BYTES); block.length > 0; block = in.readNBytes(BLOCK_BYTES)) {
                 append(Buffer.buffer(block));
             }
+        } catch (EOFException e) {
+            throw SluiceException.illegalArgument("the request body is not valid gzip: its end is missing");
         } catch (IOException e) {
             throw SluiceException.illegalArgument("the request body is not valid gzip: " + e.getMessage());
         }

@@ -224,6 +224,9 @@ class RestServerTest {
                 .isEqualTo(413);
         assertThat(send(gzipped(gzip(tooLarge))).statusCode()).isEqualTo(413);
         assertThat(send(gzipped(Arrays.copyOf(gzip(tooLarge), 30))).body()).contains("not valid gzip");
+        assertThat(send(gzipped(Arrays.copyOf(gzip("{}"), gzip("{}").length - 4)))
+                        .body())
+                .contains("its end is missing");
         assertThat(send(request("POST", "/items/_doc/1", " ".repeat(BUDGET_BYTES)))
                         .statusCode())
                 .as("refusals give their share back")

@@ -91,10 +91,15 @@ public abstract non-sealed class MappedField implements Mapped {
     public final DocValues requireDocValues() {
         if (docValues() != DocValues.NONE) return docValues();
         throw SluiceException.illegalArgument(
-                type.equals("text")
-                        ? "Text fields are not optimised for sorting and aggregations. Use a keyword field instead of ["
-                                + name + "]"
-                        : "Can't sort or aggregate on " + this + " because it has no doc values that could be used");
+                switch (this) {
+                    case MappedText _ ->
+                        "Text fields are not optimised for sorting and aggregations. Use a keyword field instead of ["
+                                + name + "]";
+                    case MappedOpaque _ ->
+                        "sorts, aggregations, score functions and [docvalue_fields] do not support " + this;
+                    default ->
+                        "Can't sort or aggregate on " + this + " because it has no doc values that could be used";
+                });
     }
 
     public double decode(long docValue) {
