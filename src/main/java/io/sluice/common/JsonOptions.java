@@ -120,9 +120,21 @@ public final class JsonOptions {
         return texts;
     }
 
+    /** As {@link #texts}, for an index setting, where a lone string lists its values with commas. */
+    public List<String> words(String name) {
+        List<String> texts = texts(name);
+        if (!node.path(name).isTextual()) return texts;
+        return Arrays.stream(texts.getFirst().split(",", -1))
+                .map(String::strip)
+                .filter(word -> !word.isEmpty())
+                .toList();
+    }
+
     /** Accepts an option only when it asks for what happens anyway. */
     public void onlyDefault(String name, String fallback) {
-        if (!text(name, fallback).equals(fallback)) throw invalid(name, "is supported only as [" + fallback + "]");
+        if (!text(name, fallback).equalsIgnoreCase(fallback))
+            throw invalid(name, "is supported only as [" + fallback + "]");
+        changed.remove(name);
     }
 
     /** The single values read so far that differ from their fallbacks. Callers may add to it. */

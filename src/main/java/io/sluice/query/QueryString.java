@@ -31,7 +31,7 @@ final class QueryString extends QueryParser {
     private QueryString(QueryScope scope, JsonOptions options) {
         super(null, null);
         String defaultField = options.text("default_field");
-        if (defaultField != null && options.get("fields") != null)
+        if (defaultField != null && !options.list("fields").isEmpty())
             throw options.error("cannot have both [fields] and [default_field]");
         defaultFields = defaultField == null
                 ? FieldWeights.read(scope, "query_string", options)
@@ -47,6 +47,10 @@ final class QueryString extends QueryParser {
         setPhraseSlop(options.integer("phrase_slop", 0, 0, Integer.MAX_VALUE));
         setAllowLeadingWildcard(options.flag("allow_leading_wildcard", true));
         analyzePrefixes = options.flag("analyze_wildcard", false);
+        // OpenSearch's Java query builders write these out.
+        options.onlyDefault("max_determinized_states", "10000");
+        options.onlyDefault("enable_position_increments", "true");
+        options.onlyDefault("escape", "false");
     }
 
     static Query compile(QueryScope scope, JsonOptions options) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.SluiceException;
 import io.sluice.compare.Dice;
 import io.sluice.mapping.Schema;
 import java.io.IOException;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,11 +70,32 @@ class QueryCompilerTest {
             {'match_bool_prefix': {'title': {'query': 'boot blu.', 'analyzer': 'wide'}}}    ; d0 d1 d2
             {'query_string': {'query': 'red shoe', 'fields': ['title'], 'type': 'phrase', 'phrase_slop': 1}} ; d0
             {'match_bool_prefix': {'body': {'query': 'boot', 'analyzer': 'wide', 'fuzziness': 2}}} ;
+            {'query_string': {'query': 'red', 'default_field': 'body', 'fields': [], 'max_determinized_states': 10000, 'enable_position_increments': true, 'escape': false}} ; d1
+            {'function_score': {'linear': {'stock': {'origin': 9, 'scale': 1}, 'multi_value_mode': 'MIN'}, 'min_score': 1}} ; d1
             {'query_string': {'query': 'RED AND stock:>2 -brand:n*'}}                       ; d2
             """)
     void matches(String query, String ids) throws IOException {
         assertThat(String.join(" ", new TreeSet<>(INDEX.search(json(query)).keySet())))
                 .isEqualTo(ids == null ? "" : ids);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'analysis': {'analyzer': {'default_search': {'type': 'simple'}}}}        ; {'match': {'a': 'OAK'}}             ; 1
+            {'analysis': {'analyzer': {'default_search': {'type': 'simple'}}}}        ; {'match': {'b': 'OAK'}}             ; 0
+            {'analysis': {'analyzer': {'default_search_quoted': {'type': 'simple'}}}} ; {'match_phrase': {'b': 'OAK DESK'}} ; 1
+            {'analysis': {'analyzer': {'default_search_quoted': {'type': 'simple'}}}} ; {'match': {'a': 'OAK'}}             ; 0
+            {'query': {'default_field': 'nothing, b'}}                                ; {'multi_match': {'query': 'oak'}}   ; 1
+            """)
+    void followsTheDefaultsOfTheIndex(String settings, String query, int count) throws IOException {
+        ObjectNode mappings = json("""
+                {'properties': {'a': {'type': 'text', 'analyzer': 'whitespace'},
+                 'b': {'type': 'text', 'analyzer': 'whitespace', 'search_analyzer': 'whitespace'}}}""");
+        // The catalog holds the canonical mapping, which must mean the same.
+        Schema schema =
+                Schema.of(json(settings), Schema.of(json(settings), mappings).mappings());
+        var index = new MemoryIndex(schema, List.of(json("{'a': 'oak desk', 'b': 'oak desk'}")));
+        assertThat(index.count(json(query))).isEqualTo(count);
     }
 
     @ParameterizedTest

@@ -25,6 +25,10 @@ public final class Analyzers {
     private static final int MAX_STEPS = 20;
     private static final int MAX_GROWTH = 32;
     private static final Map<String, Analyzer> BUILT_IN = new ConcurrentHashMap<>();
+    /** What a filter's name stands for in OpenSearch, where that is not the type of that name with its defaults. */
+    private static final Map<String, JsonNode> PRESET_FILTERS =
+            Map.of("edge_ngram", Json.object().put("type", "edge_ngram").put("max_gram", 1));
+
     private static final Analyzer LOWERCASE =
             new Analyzers(Json.object(), 1).normalizer(options(Json.object().put("filter", "lowercase"), "normalizer"));
 
@@ -51,6 +55,10 @@ public final class Analyzers {
         if (defined != null) return defined;
         String type = name.equals("default") ? "standard" : name;
         return BUILT_IN.computeIfAbsent(type, _ -> BuiltInAnalyzers.create(type, options(Json.object(), type)));
+    }
+
+    public String nameIfDefined(String name, String fallback) {
+        return analyzers.containsKey(name) ? name : fallback;
     }
 
     public Analyzer requireAnalyzer(String name, Function<String, SluiceException> failure) {
@@ -125,6 +133,7 @@ public final class Analyzers {
         JsonNode definition = reference;
         if (reference.isTextual()) {
             JsonNode defined = settings.path(section).get(reference.asText());
+            if (defined == null && section.equals("filter")) defined = PRESET_FILTERS.get(reference.asText());
             definition = defined != null ? defined : Json.object().set("type", reference);
         }
         JsonOptions options = options(definition, section + " [" + reference.asText() + "]");

@@ -52,7 +52,7 @@ final class BuiltInAnalyzers {
             default -> {
                 Language language = language(type);
                 if (language == null) yield null;
-                var unstemmed = new CharArraySet(options.texts("stem_exclusion"), false);
+                var unstemmed = new CharArraySet(options.words("stem_exclusion"), false);
                 yield language.analyzer()
                         .apply(stopWords(options, language.stopWords().get()), unstemmed);
             }
@@ -63,7 +63,7 @@ final class BuiltInAnalyzers {
     static CharArraySet stopWords(JsonOptions options, CharArraySet fallback) {
         if (options.get("stopwords") == null) return fallback;
         var words = new CharArraySet(16, false);
-        for (String word : options.texts("stopwords")) {
+        for (String word : options.words("stopwords")) {
             if (word.length() < 3 || !word.startsWith("_") || !word.endsWith("_")) {
                 words.add(word);
             } else if (!word.equals("_none_")) {

@@ -60,7 +60,7 @@ final class TokenFilters {
                         ? new Filter(Kind.NORMALIZING, in -> new ASCIIFoldingFilter(in, true), ASCIIFoldingFilter::new)
                         : normalizing(ASCIIFoldingFilter::new);
             case "elision" -> {
-                CharArraySet given = new CharArraySet(options.texts("articles"), options.flag("articles_case", false));
+                CharArraySet given = new CharArraySet(options.words("articles"), options.flag("articles_case", false));
                 yield normalizing(
                         in -> new ElisionFilter(in, given.isEmpty() ? FrenchAnalyzer.DEFAULT_ARTICLES : given));
             }
@@ -81,7 +81,7 @@ final class TokenFilters {
                 yield other(in -> new StopFilter(in, words));
             }
             case "keyword_marker" -> {
-                var words = new CharArraySet(options.texts("keywords"), options.flag("ignore_case", false));
+                var words = new CharArraySet(options.words("keywords"), options.flag("ignore_case", false));
                 yield other(in -> new SetKeywordMarkerFilter(in, words));
             }
             case "length" -> {
@@ -122,7 +122,7 @@ final class TokenFilters {
                 | (options.flag("stem_english_possessive", true) ? WordDelimiterGraphFilter.STEM_ENGLISH_POSSESSIVE : 0)
                 | (options.flag("ignore_keywords", false) ? WordDelimiterGraphFilter.IGNORE_KEYWORDS : 0);
         boolean adjustOffsets = options.flag("adjust_offsets", true);
-        var protectedWords = new CharArraySet(options.texts("protected_words"), false);
+        var protectedWords = new CharArraySet(options.words("protected_words"), false);
         return other(in -> new WordDelimiterGraphFilter(
                 in, adjustOffsets, WordDelimiterIterator.DEFAULT_WORD_DELIM_TABLE, flags, protectedWords));
     }

@@ -84,7 +84,7 @@ final class Tokenizers {
 
     private static IntPredicate tokenCharacters(JsonOptions options) {
         String custom = options.text("custom_token_chars", "");
-        return options.texts("token_chars").stream()
+        return options.words("token_chars").stream()
                 .<IntPredicate>map(name -> switch (name) {
                     case "letter" -> Character::isLetter;
                     case "digit" -> Character::isDigit;

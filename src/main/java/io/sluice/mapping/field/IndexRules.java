@@ -22,7 +22,7 @@ public record IndexRules(
     public static IndexRules of(ObjectNode settings) {
         JsonOptions index = group(settings, "");
         JsonOptions mapping = group(settings, "/mapping");
-        List<String> defaultFields = group(settings, "/query").texts("default_field");
+        List<String> defaultFields = group(settings, "/query").words("default_field");
         return new IndexRules(
                 new Analyzers(
                         Objects.requireNonNullElse(index.get("analysis"), Json.object()),

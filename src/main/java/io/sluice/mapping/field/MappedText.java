@@ -56,12 +56,12 @@ public final class MappedText extends MappedTerms {
         JsonOptions options = spec.options();
         Analyzers analyzers = spec.rules().analyzers();
         String indexName = options.text("analyzer", "default");
-        boolean defaultSearch = indexName.equals("default") && analyzers.analyzer("default_search") != null;
-        String searchName = options.text("search_analyzer", defaultSearch ? "default_search" : indexName);
+        String searchName = options.text("search_analyzer", analyzers.nameIfDefined("default_search", indexName));
+        String phraseName =
+                options.text("search_quote_analyzer", analyzers.nameIfDefined("default_search_quoted", searchName));
         analyzer = analyzers.requireAnalyzer(indexName, SluiceException::mapping);
         searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
-        phraseAnalyzer =
-                analyzers.requireAnalyzer(options.text("search_quote_analyzer", searchName), SluiceException::mapping);
+        phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);
         indexingAnalyzer = new IndexingAnalyzer(
                 analyzer, options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP));
         luceneType.setOmitNorms(!options.flag("norms", true));
