@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +132,11 @@ public final class Client {
         boolean slow = failure instanceof TimeoutException || failure instanceof ConnectionPoolTooBusyException;
         int beforeSending = slow ? Reply.NO_FREE_CONNECTION : Reply.UNREACHABLE;
         int afterSending = slow ? Reply.TIMED_OUT : Reply.BROKEN;
-        return Reply.failure(sent ? afterSending : beforeSending, endpoint + ": " + failure.getMessage());
+        // Every failed handshake has the same message, and the reason is in its cause.
+        String reason = failure instanceof SSLException && failure.getCause() != null
+                ? "TLS failed, so check the URL and --ca: " + failure.getCause().getMessage()
+                : failure.getMessage();
+        return Reply.failure(sent ? afterSending : beforeSending, endpoint + ": " + reason);
     }
 
     private Endpoint any() {

@@ -46,7 +46,7 @@ class ReleaseIT {
         String as = url + " --ca keys/ca.pem --user ";
         assertThat(run("./sluice status" + as + "read").failure()).contains("valid password");
         password = keys.password("write");
-        assertThat(run("./sluice status --user write" + url).failure()).contains("no answer");
+        assertThat(run("./sluice status --user write" + url).failure()).contains("--ca", "certification path");
         assertThat(run("seq 3000 | sed 's/.*/{\"n\": &}/' | gzip | ./sluice load items -" + as + "write")
                         .succeeded()
                         .output())
