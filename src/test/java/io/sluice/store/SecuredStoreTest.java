@@ -131,6 +131,8 @@ class SecuredStoreTest extends BlobStoreContract {
                 directory.resolve("keys"),
                 "\uFEFFSLUICE_STORE_ACCESS_KEY=access\r\n\r\n# a comment\r\nSLUICE_STORE_SECRET_KEY = a secret/with+signs=\r\n");
         assertThat(StoreCredentials.load(file, Map.of())).contains(CREDENTIALS);
+        Files.writeString(file, "SLUICE_STORE_ACCESS_KEY=\"access\"\nSLUICE_STORE_SECRET_KEY='a secret/with+signs='\n");
+        assertThat(StoreCredentials.load(file, Map.of())).contains(CREDENTIALS);
         assertThat(StoreCredentials.load(null, Map.of())).isEmpty();
         assertThatThrownBy(() -> StoreCredentials.load(null, Map.of(StoreCredentials.ACCESS_KEY, "a")))
                 .hasMessageContaining("must set both");

@@ -57,11 +57,16 @@ public record StoreCredentials(String accessKey, String secretKey) {
             for (String line :
                     Files.readString(file).replace("\uFEFF", "").lines().toList()) {
                 String[] pair = line.split("=", 2);
-                if (pair.length == 2) values.put(pair[0].strip(), pair[1].strip());
+                if (pair.length == 2) values.put(pair[0].strip(), unquoted(pair[1].strip()));
             }
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot read the store credentials: " + e, e);
         }
         return values;
+    }
+
+    /** A shell or systemd may read the same file, and both drop quotes around a value. */
+    private static String unquoted(String value) {
+        return value.matches("\".*\"|'.*'") ? value.substring(1, value.length() - 1) : value;
     }
 }
