@@ -32,7 +32,7 @@ byte copyAt = 1;
 #ifdef BREAK_SETTLED_NOT_WAITED_FOR
 #define is_over(w) (owner > (w) && head[owner].published)
 #else
-#define is_over(w) (owner > (w) && head[owner].settled)
+#define is_over(w) ((w) < 1 && head[1].settled || (w) < 2 && head[2].settled)
 #endif
 
 /* The objects of these checkpoints, into result. */

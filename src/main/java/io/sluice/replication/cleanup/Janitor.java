@@ -70,10 +70,11 @@ public final class Janitor {
         Set<String> notRunning = notRunning(keysByWriter.keySet().stream()
                 .filter(writer -> !finished.containsKey(writer))
                 .toList());
+        Succession succession = new Succession(requests);
         List<String> garbage = new ArrayList<>();
         keysByWriter.forEach((writer, keys) -> {
             try {
-                if (notRunning.contains(writer)) finishIfUnneeded(writer);
+                if (notRunning.contains(writer)) finishIfUnneeded(writer, succession);
             } catch (CorruptDataException e) {
                 LOG.error("cannot clean up after writer {}: {}", writer, e.getMessage());
             }
@@ -102,20 +103,20 @@ public final class Janitor {
         return dead;
     }
 
-    private void finishIfUnneeded(String writer) {
+    private void finishIfUnneeded(String writer, Succession succession) {
         Stored<Head> head = Stored.head(requests, writer);
         if (!head.value().sealed()) {
             // It died holding no shard, so no takeover will seal it. A mistake here only costs it a new id.
-            if (!suspects.contains(writer) || !unneeded(head.value())) return;
+            if (!suspects.contains(writer) || !unneeded(head.value(), succession)) return;
             head = seals.sealHead(head);
         }
         // Judged on the sealed head, since the writer may have taken a shard just before the seal.
-        if (head.value().logEnd() != Head.LOG_OPEN || unneeded(head.value()))
+        if (head.value().logEnd() != Head.LOG_OPEN || unneeded(head.value(), succession))
             finished.put(writer, seals.recordLogEnd(head).logEnd());
     }
 
-    private boolean unneeded(Head head) {
-        return head.entries().stream().allMatch(entry -> Succession.isOver(requests, entry.shard(), entry.term()));
+    private static boolean unneeded(Head head, Succession succession) {
+        return head.entries().stream().allMatch(entry -> succession.isOver(entry.shard(), entry.term()));
     }
 
     private void sweepDeletedShards(Predicate<ShardId> inCatalog) {

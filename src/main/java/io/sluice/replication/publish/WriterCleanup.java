@@ -62,8 +62,9 @@ final class WriterCleanup {
     }
 
     private void forgetReleased() {
+        Succession succession = new Succession(requests);
         for (Released past : List.copyOf(released)) {
-            if (!Succession.isOver(requests, past.shard(), past.term())) continue;
+            if (!succession.isOver(past.shard(), past.term())) continue;
             released.remove(past);
             writer.publisher().forget(past.shard(), past.term());
         }

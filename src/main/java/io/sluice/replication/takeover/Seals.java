@@ -40,19 +40,27 @@ public final class Seals {
         return head;
     }
 
-    /** Notes in the head where the log's seal is. Once slots are deleted, looking for it would find a gap first. */
+    /**
+     * Notes in the head where the log's seal is. Once slots are deleted, looking for it would find a gap first. Nobody
+     * waits for this, so it spends no requests on reading ahead.
+     */
     public Head recordLogEnd(Stored<Head> sealed) {
         Stored<Head> head = sealed;
         while (head.value().logEnd() == Head.LOG_OPEN)
-            head = replace(head, head.value().seal(sealLog(head.value()).range().to()));
+            head = replace(
+                    head, head.value().seal(sealLog(head.value(), 1, 1).range().to()));
         return head.value();
     }
 
     /** Creates the seal in the first free slot, or finds it there. The head is sealed. */
     public SealedLog sealLog(Head head) {
+        return sealLog(head, FIRST_WINDOW, WINDOW);
+    }
+
+    private SealedLog sealLog(Head head, int firstWindow, int laterWindow) {
         List<LogSlot.Item> items = new ArrayList<>();
         long slot = head.logStart();
-        for (int window = FIRST_WINDOW; ; window = WINDOW) {
+        for (int window = firstWindow; ; window = laterWindow) {
             for (CompletableFuture<Optional<LogSlot>> read : readAhead(head.writer(), slot, slot + window)) {
                 long number = slot++;
                 LogSlot content = fibers.await(read).orElseGet(() -> trySeal(head.writer(), number));
