@@ -211,6 +211,16 @@ class FanOutTest {
     }
 
     @Test
+    void aLoadingCopyIsWaitedForThoughAnotherIsDead() {
+        gate("", () -> CompletableFuture.failedFuture(new UnreachableException("connection refused", false)), "a1");
+        rig.node("a2").loading = true;
+        CompletableFuture<RestResponse> waiting = client.send("search", "preference=_shards:0|_replica", "");
+        assertThat(waiting).isNotDone();
+        rig.node("a2").loading = false;
+        assertThat(SearchRig.ids(RigNode.leave(waiting))).containsExactly("0");
+    }
+
+    @Test
     void overloadIsA429AndIsNotMultiplied() {
         gate(QUERY, () -> CompletableFuture.failedFuture(SluiceException.rejected("too busy")), "a1", "a2");
         for (int i = 0; i < 1_000; i++)

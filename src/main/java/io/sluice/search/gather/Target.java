@@ -41,9 +41,9 @@ record Target(ShardRef shard, List<Miss> misses, boolean patient) {
         return misses.stream().anyMatch(miss -> miss.why() == why);
     }
 
-    /** Whether a moment may bring a copy, as when an index is new or a shard has just moved. */
+    /** Whether a moment may bring a copy, as when an index is new or a shard has just moved. An overload is not waited out. */
     boolean mayComeSoon() {
-        return misses.stream().allMatch(miss -> miss.why() == Why.NOT_READY);
+        return misses.isEmpty() || (met(Why.NOT_READY) && !met(Why.BUSY) && !met(Why.TIMED_OUT));
     }
 
     SluiceException failure(Preference preference) {
