@@ -108,6 +108,12 @@ public final class Schema {
         return MappingCompiler.RESERVED.contains(name);
     }
 
+    /** Throws a 400 for a metadata field that {@link #field} does not describe, which would pass for an unmapped one. */
+    public void refuseOtherMetadata(String name, String use) {
+        if (isReserved(name) && field(name) == null)
+            throw SluiceException.illegalArgument(use + " does not support the metadata field [" + name + "]");
+    }
+
     public boolean routingRequired() {
         return mappings().has("_routing");
     }

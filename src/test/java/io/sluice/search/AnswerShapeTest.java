@@ -151,6 +151,9 @@ class AnswerShapeTest {
             {'size':'many'} | [size]
             {'sort':'title'} | title
             {'sort':'absent'} | No mapping found for [absent]
+            {'sort':{'_index':{'unmapped_type':'keyword'}}} | [sort] does not support the metadata field [_index]
+            {'docvalue_fields':['_index']} | [docvalue_fields] does not support the metadata field [_index]
+            {'aggs':{'a':{'max':{'field':'_version'}}}} | [max] does not support the metadata field [_version]
             {'sort':{'price':{'nested':{}}}} | [nested]
             {'sort':'price','search_after':[1,2]} | search_after has 2
             {'sort':'price','search_after':['cheap']} | cheap

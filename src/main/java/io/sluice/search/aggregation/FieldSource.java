@@ -39,6 +39,7 @@ final class FieldSource {
 
     Column column(Scope scope) {
         if (name.equals("_index")) return new KeywordColumn(null, scope.indexName(), scope.terms());
+        scope.schema().refuseOtherMetadata(name, "[" + aggregationType + "]");
         MappedField mapped = scope.schema().field(name);
         MappedField field = mapped == null ? standIn : mapped;
         if (field.requireDocValues() == DocValues.KEYWORD) {

@@ -31,6 +31,7 @@ final class HitFields {
         this.schema = schema;
         if (collapse != null) fromDocValues.put(collapse.name(), ShownField.of(collapse, null));
         for (FieldPattern pattern : contents.docValueFields()) {
+            schema.refuseOtherMetadata(pattern.pattern(), "[docvalue_fields]");
             for (MappedField field : schema.fieldsMatching(pattern.pattern())) {
                 if (!pattern.pattern().contains("*")) field.requireDocValues();
                 if (field.docValues() != MappedField.DocValues.NONE)

@@ -42,11 +42,13 @@ record SortColumn(
                         new SortField(null, SortField.Type.DOC, key.descending()),
                         doc -> ((Integer) doc).longValue(),
                         value -> (int) number(value));
-            default -> ofField(key, schema.field(key.field()), nowMillis);
+            default -> ofField(key, schema, nowMillis);
         };
     }
 
-    private static SortColumn ofField(SortKey key, @Nullable MappedField mapped, LongSupplier nowMillis) {
+    private static SortColumn ofField(SortKey key, Schema schema, LongSupplier nowMillis) {
+        schema.refuseOtherMetadata(key.field(), "[sort]");
+        MappedField mapped = schema.field(key.field());
         MappedField field = mapped != null ? mapped : standIn(key);
         if (field instanceof MappedAddress)
             throw SluiceException.illegalArgument("sorting by " + field + " is not supported");
