@@ -114,6 +114,14 @@ public final class Schema {
             throw SluiceException.illegalArgument(use + " does not support the metadata field [" + name + "]");
     }
 
+    /** Whether each field of the older schema has the same parameters here. */
+    public boolean keepsFieldsOf(Schema older) {
+        return older.fields.values().stream().allMatch(was -> {
+            MappedField is = fields.get(was.name());
+            return is != null && is.definition().equals(was.definition());
+        });
+    }
+
     public boolean routingRequired() {
         return mappings().has("_routing");
     }

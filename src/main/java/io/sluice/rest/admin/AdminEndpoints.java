@@ -45,7 +45,7 @@ public final class AdminEndpoints {
         NodeReports reports = new NodeReports(cluster, transport, copies);
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
         routes = Stream.of(
-                        new IndexEndpoints(resolver, editor, lifecycle, schemas).routes(),
+                        new IndexEndpoints(resolver, editor, lifecycle, schemas, writes).routes(),
                         new AliasEndpoints(resolver, editor).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),

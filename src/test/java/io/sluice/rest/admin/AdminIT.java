@@ -185,6 +185,28 @@ class AdminIT {
     }
 
     @Test
+    void writesArePublishedBeforeARuleThatIndexedThemChanges() {
+        CLUSTER.createIndex("items", """
+            {"settings": {"refresh_interval": -1}, "mappings": {"properties": {"stock": {"type": "long"}}}}""");
+        CLUSTER.call("PUT", "/items/_doc/1", "{\"stock\": \"12\"}").ok();
+        CLUSTER.call("PUT", "/items/_mapping", "{\"properties\": {\"color\": {\"type\": \"keyword\"}}}")
+                .ok();
+        CLUSTER.call("PUT", "/items/_settings", "{\"max_result_window\": 50}").ok();
+        assertThat(CLUSTER.get("/items/_count").ok().path("count").asInt())
+                .as("neither alters a rule")
+                .isZero();
+
+        CLUSTER.call("PUT", "/items/_mapping", "{\"properties\": {\"stock\": {\"type\": \"long\", \"coerce\": false}}}")
+                .ok();
+        String primary = CLUSTER.primaryOf("items", 0);
+        CLUSTER.kill(primary);
+        CLUSTER.start(primary);
+        CLUSTER.awaitGreen();
+        assertThat(CLUSTER.get("/items/_count?q=stock:12").ok().path("count").asInt())
+                .isOne();
+    }
+
+    @Test
     void settingsTakeEffect() {
         CLUSTER.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
         CLUSTER.call(

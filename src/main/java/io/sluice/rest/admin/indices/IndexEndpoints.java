@@ -15,6 +15,7 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.security.Role;
+import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -28,12 +29,19 @@ public final class IndexEndpoints {
     private final CatalogEditor editor;
     private final IndexLifecycle lifecycle;
     private final Schemas schemas;
+    private final RuleChanges rules;
 
-    public IndexEndpoints(IndexResolver resolver, CatalogEditor editor, IndexLifecycle lifecycle, Schemas schemas) {
+    public IndexEndpoints(
+            IndexResolver resolver,
+            CatalogEditor editor,
+            IndexLifecycle lifecycle,
+            Schemas schemas,
+            WriteRouter writes) {
         this.resolver = resolver;
         this.editor = editor;
         this.lifecycle = lifecycle;
         this.schemas = schemas;
+        this.rules = new RuleChanges(resolver, editor, schemas, writes);
     }
 
     public List<Route> routes() {
@@ -165,7 +173,7 @@ public final class IndexEndpoints {
                 .andClosed()
                 .withOptions(request);
         boolean writeIndexOnly = request.flag("write_index_only", false);
-        return editor.edit(request, catalog -> {
+        return rules.edit(request, catalog -> {
             List<IndexMetadata> indices = writeIndexOnly
                     ? expression.parts().stream()
                             .map(name -> IndexResolver.forWrite(catalog, name).index())
@@ -188,7 +196,7 @@ public final class IndexEndpoints {
         IndexExpression expression = IndexExpression.openOrClosed(request);
         boolean preserveExisting = request.flag("preserve_existing", false);
         boolean setsBlock = changes.values().containsKey(Setting.READ_ONLY);
-        return editor.edit(
+        return rules.edit(
                 request,
                 catalog -> CatalogEditor.changeEach(
                         catalog,
