@@ -43,6 +43,7 @@ public final class ShardWriter implements Closeable {
     private final DeleteTracker deletes;
     private final IndexWriter writer;
     private final AtomicBoolean ended = new AtomicBoolean();
+    private final Object reportLock = new Object();
     private volatile boolean mergedSinceCapture;
 
     /** Guards {@link #lookup} and the closing of its reader. It is not this writer's monitor, which a flush holds. */
@@ -258,10 +259,13 @@ public final class ShardWriter implements Closeable {
 
     /** Reports the first failure that breaks the index. It does not block. */
     public void fail(Throwable cause) {
-        if (ended.getAndSet(true)) return;
+        // A merge may meet the same failure first. No caller returns until the first has reported it.
+        synchronized (reportLock) {
+            if (ended.getAndSet(true)) return;
+            home.audit().doubtAll();
+            link.fail(cause);
+        }
         abandonMerges();
-        home.audit().doubtAll();
-        link.fail(cause);
     }
 
     private void ensureOpen() throws IOException {
