@@ -111,6 +111,17 @@ class AdminIT {
     }
 
     @Test
+    void aSwapMayAddBeforeItRemovesFromEveryIndex() {
+        CLUSTER.createIndex("stock-1", "{\"aliases\": {\"stock\": {}}}");
+        CLUSTER.createIndex("stock-2", "{}");
+        CLUSTER.call("POST", "/_aliases", """
+                {"actions": [{"add": {"index": "stock-2", "alias": "stock"}},
+                             {"remove": {"index": "stock-*", "alias": "stock", "must_exist": true}}]}""").ok();
+        assertThat(CLUSTER.get("/_cat/aliases/stock?h=index").body()).isEqualTo("stock-2\n");
+        CLUSTER.call("DELETE", "/stock-1,stock-2", "").ok();
+    }
+
+    @Test
     void aFilteredAliasHidesOtherDocumentsFromHitsAndGlobalAggregations() {
         CLUSTER.createIndex("items", """
                 {"settings": {"number_of_shards": 3}, "mappings": {"properties": {"seller": {"type": "keyword"}}},

@@ -13,6 +13,8 @@ import io.sluice.rest.IndexExpression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +124,7 @@ public record AliasChanges(List<Action> actions) {
         for (Action action : actions) {
             catalog = switch (action) {
                 case Add add -> applyAdd(catalog, add);
-                case Remove remove -> applyRemove(catalog, remove);
+                case Remove remove -> applyRemove(before, catalog, remove);
                 case RemoveIndex _ -> catalog;
             };
         }
@@ -153,19 +155,23 @@ public record AliasChanges(List<Action> actions) {
         });
     }
 
-    private static Catalog applyRemove(Catalog catalog, Remove remove) {
+    /** It looks among the aliases from before the request, so a swap may add to the new index and then remove from all. */
+    private static Catalog applyRemove(Catalog before, Catalog catalog, Remove remove) {
+        BiFunction<IndexMetadata, List<String>, List<String>> found =
+                (index, patterns) -> matching(Objects.requireNonNull(before.byUuid(index.uuid())), patterns);
         List<IndexMetadata> indices = remove.indices().concreteIndices(catalog);
         if (Boolean.TRUE.equals(remove.mustExist())) {
             List<String> absent = remove.patterns().stream()
                     .filter(pattern -> indices.stream()
-                            .allMatch(index -> matching(index, List.of(pattern)).isEmpty()))
+                            .allMatch(index ->
+                                    found.apply(index, List.of(pattern)).isEmpty()))
                     .toList();
             if (!absent.isEmpty()) throw missing(absent);
         }
         return CatalogEditor.changeEach(
                 catalog,
                 indices,
-                index -> withAliases(index, index.aliases().deepCopy().remove(matching(index, remove.patterns()))));
+                index -> withAliases(index, index.aliases().deepCopy().remove(found.apply(index, remove.patterns()))));
     }
 
     /** The index's aliases that the patterns select. After the first pattern, one with a minus in front takes away. */
