@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,12 @@ class LoadIT {
         byte[] whole = gzip("{}\n".repeat(100).getBytes(StandardCharsets.UTF_8));
         assertThat(load("other", Arrays.copyOf(whole, whole.length - 10)).failure())
                 .contains("cannot read the input");
+    }
+
+    @Test
+    void inputWithNoDocumentsIsAnError() throws IOException {
+        for (byte[] input : List.of(new byte[0], gzip("\n\r\n".getBytes(StandardCharsets.UTF_8))))
+            assertThat(load("other", input).failure()).contains("no documents");
     }
 
     private Script load(String index, byte[] input, String... options) throws IOException {

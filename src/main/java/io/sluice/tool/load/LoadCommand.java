@@ -77,6 +77,8 @@ public final class LoadCommand implements Callable<Integer> {
             } finally {
                 System.out.println(tally.summary());
             }
+            // A failed export often leaves an empty file, and a script must not go on to swap an alias.
+            if (tally.isEmpty()) throw new IOException("the input has no documents");
             if (tally.loaded.sum() > 0) connection.call("POST", "/" + Connection.segment(index) + "/_refresh");
         }
         return tally.rejected() == 0 ? 0 : SOME_REJECTED;

@@ -26,6 +26,10 @@ final class Tally {
         return rejected.sum();
     }
 
+    boolean isEmpty() {
+        return loaded.sum() + skipped.sum() + rejected() == 0;
+    }
+
     String summary() {
         long perSecond = Math.round(loaded.sum() * 1e9 / (System.nanoTime() - startNanos));
         return Text.count(loaded.sum()) + " loaded, " + Text.count(rejected()) + " rejected"
