@@ -53,6 +53,8 @@ final class BodyParameters {
         body.forEachEntry((key, _) -> {
             if (!key.equals("query")) throw SluiceException.parsing("request does not support [" + key + "]");
         });
+        if (request.has("q") && body.has("query"))
+            throw SluiceException.illegalArgument("give the parameter [q] or a [query] in the body, not both");
         addQueryString(request, body);
         if (request.has("min_score")) body.put("min_score", request.required("min_score"));
         return Json.toBytes(body.put("size", 0).put("track_total_hits", true));

@@ -75,6 +75,19 @@ class SearchIT {
     }
 
     @Test
+    void aCountWithTwoQueriesIsRefused() {
+        load("counted");
+        assertThat(post("node-1", "/counted/_count?q=price:1", "")
+                        .ok()
+                        .path("count")
+                        .asInt())
+                .isOne();
+        assertThat(post("node-1", "/counted/_count?q=price:1", "{'query':{'match_none':{}}}")
+                        .status())
+                .isEqualTo(400);
+    }
+
+    @Test
     void aTermsLookupSeesTheLatestWriteOfItsDocument() {
         load("followed");
         String query = "{'terms':{'price':{'index':'shoppers','id':'a/b','routing':'r','path':'lists.saved'}}}";
