@@ -29,6 +29,9 @@ public final class AnalyzeRequest {
     private static final int MAX_TOKENS = 10_000;
     private static final int MAX_LENGTH = 100_000;
 
+    /** An analyzer, and the positions that it leaves empty between the values of an array. */
+    private record Analysis(Analyzer analyzer, int positionGap) {}
+
     private AnalyzeRequest() {}
 
     /** The schema is that of the index in the path, if there is one. */
@@ -39,40 +42,46 @@ public final class AnalyzeRequest {
         List<String> texts = options.texts("text");
         if (texts.stream().mapToLong(text -> text.length() + 1).sum() > MAX_LENGTH)
             throw options.error("takes at most " + MAX_LENGTH + " characters");
-        Analyzer analyzer = analyzer(schema == null ? Schema.of(Json.object(), Json.object()) : schema, options);
+        Analysis analysis = analysis(schema, options);
         options.finish();
         ObjectNode response = Json.object();
         try {
-            listTokens(analyzer, texts, response.putArray("tokens"));
+            listTokens(analysis, texts, response.putArray("tokens"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return response;
     }
 
-    private static Analyzer analyzer(Schema schema, JsonOptions options) {
+    private static Analysis analysis(@Nullable Schema ofIndex, JsonOptions options) {
+        Schema schema = ofIndex == null ? Schema.of(Json.object(), Json.object()) : ofIndex;
         Analyzers analyzers = schema.rules().analyzers();
         if (Stream.of("tokenizer", "filter", "char_filter").anyMatch(step -> options.get(step) != null))
-            return analyzers.chain(options);
+            return new Analysis(analyzers.chain(options), MappedText.POSITION_GAP);
         String normalizer = options.text("normalizer");
-        if (normalizer != null) return analyzers.requireNormalizer(normalizer, SluiceException::illegalArgument);
+        if (normalizer != null)
+            return new Analysis(analyzers.requireNormalizer(normalizer, SluiceException::illegalArgument), 0);
         String name = options.text("analyzer");
         MappedField field = schema.field(options.text("field", ""));
         if (name != null || field == null) {
-            return analyzers.requireAnalyzer(name == null ? "default" : name, SluiceException::illegalArgument);
+            // As in OpenSearch, a named analyzer gets its gap from the index.
+            return new Analysis(
+                    analyzers.requireAnalyzer(name == null ? "default" : name, SluiceException::illegalArgument),
+                    ofIndex == null ? 0 : MappedText.POSITION_GAP);
         }
         return switch (field) {
-            case MappedText text -> text.analyzer();
-            case MappedKeyword keyword -> Objects.requireNonNullElse(keyword.searchAnalyzer(false), Analyzers.KEYWORD);
+            case MappedText text -> new Analysis(text.analyzer(), text.positionGap());
+            case MappedKeyword keyword ->
+                new Analysis(Objects.requireNonNullElse(keyword.searchAnalyzer(false), Analyzers.KEYWORD), 0);
             default -> throw options.error("cannot analyze " + field);
         };
     }
 
-    private static void listTokens(Analyzer analyzer, List<String> texts, ArrayNode tokens) throws IOException {
+    private static void listTokens(Analysis analysis, List<String> texts, ArrayNode tokens) throws IOException {
         int position = -1;
         int base = 0;
         for (String text : texts) {
-            try (TokenStream stream = analyzer.tokenStream("", text)) {
+            try (TokenStream stream = analysis.analyzer().tokenStream("", text)) {
                 CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
                 OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
                 PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
@@ -93,7 +102,7 @@ public final class AnalyzeRequest {
                 }
                 stream.end();
                 base += offsets.endOffset() + 1;
-                position += increment.getPositionIncrement() + MappedText.POSITION_GAP;
+                position += increment.getPositionIncrement() + analysis.positionGap();
             }
         }
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AnalyzeRequestTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {'text': ['The Shoes', 'x']}                                                              | the@0 shoes@1 x@102
+            {'text': ['The Shoes', 'x']}                                                              | the@0 shoes@1 x@2
             {'text': 'The running shoes', 'analyzer': 'english'}                                      | run@1 shoe@2
             {'text': 'Café Noir', 'filter': ['lowercase', 'asciifolding']}                            | cafe noir@0
             {'text': '<b>Wi-Fi</b>', 'char_filter': 'html_strip', 'tokenizer': 'whitespace', 'filter': 'word_delimiter_graph'} | Wi@0 Fi@1
@@ -46,5 +46,24 @@ class AnalyzeRequestTest {
     void settingsAreRefusedByName(String analysis, String reason) {
         assertRefused(
                 () -> Schema.of(json("{'analysis': " + analysis + "}"), Json.object()), "illegal_argument", reason);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "field, near, 4",
+        "field, tag, 1",
+        "normalizer, lowercase, 1",
+        "analyzer, standard, 101",
+        "tokenizer, standard, 101"
+    })
+    void inAnIndexTheGapBetweenValuesIsThatOfWhatIsNamed(String option, String name, int position) {
+        Schema schema = Schema.of(
+                Json.object(),
+                json(
+                        "{'properties': {'near': {'type': 'text', 'position_increment_gap': 3}, 'tag': {'type': 'keyword'}}}"));
+        assertThat(AnalyzeRequest.answer(schema, json("{'text': ['a', 'b']}").put(option, name))
+                        .at("/tokens/1/position")
+                        .asInt())
+                .isEqualTo(position);
     }
 }

@@ -46,6 +46,7 @@ public final class MappedText extends MappedTerms {
     }
 
     private final Analyzer analyzer;
+    private final int positionGap;
     private final Analyzer indexingAnalyzer;
     private final Analyzer searchAnalyzer;
     private final Analyzer phraseAnalyzer;
@@ -62,8 +63,8 @@ public final class MappedText extends MappedTerms {
         analyzer = analyzers.requireAnalyzer(indexName, SluiceException::mapping);
         searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
         phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);
-        indexingAnalyzer = new IndexingAnalyzer(
-                analyzer, options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP));
+        positionGap = options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP);
+        indexingAnalyzer = new IndexingAnalyzer(analyzer, positionGap);
         luceneType.setOmitNorms(!options.flag("norms", true));
         luceneType.setIndexOptions(
                 switch (options.choice("index_options", Postings.POSITIONS)) {
@@ -80,6 +81,11 @@ public final class MappedText extends MappedTerms {
 
     public Analyzer analyzer() {
         return analyzer;
+    }
+
+    /** How many positions are left empty between the values of an array. */
+    public int positionGap() {
+        return positionGap;
     }
 
     public Analyzer indexingAnalyzer() {
