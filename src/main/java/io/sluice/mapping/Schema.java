@@ -147,6 +147,11 @@ public final class Schema {
                     case null, default -> Analyzers.KEYWORD;
                 };
             }
+
+            @Override
+            public int getPositionIncrementGap(String field) {
+                return fields.get(field) instanceof MappedText text ? text.positionGap() : 0;
+            }
         };
     }
 

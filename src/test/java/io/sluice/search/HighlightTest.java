@@ -4,8 +4,15 @@ import static io.sluice.search.SearchRig.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.common.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.search.highlight.Highlighter;
+import io.sluice.search.request.SearchRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.PrefixQuery;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,6 +50,7 @@ class HighlightTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'match_phrase':{'title':'red hat'}} | 'fragment_size':30 | {'title':['A <em>red</em> <em>hat</em> & a red shoe.']}
             {'match_phrase_prefix':{'title':'red wo'}} | 'fragment_size':30 | {'title':['Hats off to <em>red</em> <em>wool</em>.']}
+            {'match_all':{}} | 'highlight_query':{'bool':{'should':[{'match_phrase':{'title':'wool blue'}},{'match_phrase':{'title':'hat red'}}]}} | {'title':['<em>hat</em>, <em>red</em>']}
             {'function_score':{'query':{'match':{'title':'blue'}}}} | 'pre_tags':['['],'post_tags':[']'] | {'title':['[blue]']}
             {'match':{'title':{'query':'shoo','fuzziness':1}}} | 'encoder':'html','fragment_size':0 | {'title':['A red hat &amp; a red <em>shoe</em>.']}
             {'prefix':{'title':'hat'}} | 'number_of_fragments':0 | {'title':['A red <em>hat</em> & a red shoe. It is warm. <em>Hats</em> off to red wool.','<em>hat</em>, red']}
@@ -56,5 +64,19 @@ class HighlightTest {
         JsonNode answer = rig.node("client")
                 .search("", "{'_source':false,'query':" + query + ",'highlight':{'fields':{'*':{}}," + options + "}}");
         assertThat(answer.at("/hits/hits/0/highlight")).isEqualTo(json(expected));
+    }
+
+    @Test
+    void aKeywordThatIsTooLongToBeIndexedIsNotMarked() throws IOException {
+        Schema schema = Schema.of(
+                Json.object(), (ObjectNode) json("{'properties':{'tag':{'type':'keyword','ignore_above':3}}}"));
+        var highlighter = new Highlighter(
+                SearchRequest.parse(json("{'highlight':{'fields':{'tag':{}}}}"))
+                        .contents()
+                        .highlights(),
+                schema,
+                _ -> new PrefixQuery(new Term("tag", "re")));
+        JsonNode marked = highlighter.highlight(Json.toBytes(json("{'tag':['reddish','red']}")), () -> {});
+        assertThat(marked).isEqualTo(json("{'tag':['<em>red</em>']}"));
     }
 }

@@ -70,16 +70,21 @@ public final class MappedKeyword extends MappedTerms {
     @Override
     public @Nullable String indexedText(JsonNode value) {
         String text = super.indexedText(value);
-        return text == null || text.length() > ignoreAbove ? null : term(text).utf8ToString();
+        return text == null || isTooLong(text) ? null : term(text).utf8ToString();
     }
 
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
-        if (text.length() > ignoreAbove || !searchable()) return;
+        if (isTooLong(text) || !searchable()) return;
         BytesRef term = term(text);
         requireIndexable(term);
         if (!hasDocValues) out.add(new StringField(name(), term, Field.Store.NO));
         else if (!indexed) out.add(new SortedSetDocValuesField(name(), term));
         else out.add(new KeywordField(name(), term, Field.Store.NO));
+    }
+
+    /** Whether {@code ignore_above} keeps the value out of the index. */
+    public boolean isTooLong(String text) {
+        return text.length() > ignoreAbove;
     }
 }

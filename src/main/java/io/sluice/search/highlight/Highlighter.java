@@ -7,6 +7,7 @@ import io.sluice.common.SluiceException;
 import io.sluice.common.SourcePaths;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedTerms;
 import io.sluice.query.WantedText;
 import io.sluice.search.request.Highlight;
@@ -68,6 +69,8 @@ public final class Highlighter {
         for (Target target : targets.values()) {
             check.run();
             List<String> values = SourcePaths.values(tree, schema.sourcePath(target.field())).stream()
+                    .filter(value ->
+                            !(target.field() instanceof MappedKeyword keyword && keyword.isTooLong(value.asText())))
                     .map(JsonNode::asText)
                     .toList();
             if (values.isEmpty()) continue;
