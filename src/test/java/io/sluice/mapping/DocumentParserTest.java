@@ -20,6 +20,7 @@ class DocumentParserTest {
               'loose': {'type': 'long', 'ignore_malformed': true}, 'on': {'type': 'boolean'}, 'at': {'type': 'date'},
               'tag': {'type': 'keyword', 'copy_to': 'whole'}, 'short': {'type': 'keyword', 'ignore_above': 2},
               'whole': {'type': 'text', 'analyzer': 'keyword', 'copy_to': 'tag'},
+              'cost': {'type': 'scaled_float', 'scaling_factor': 100}, 'place': {'type': 'geo_point'},
               'fixed': {'dynamic': 'strict', 'properties': {'inner': {'type': 'object'}}},
               'open': {'dynamic': false, 'properties': {'known': {'type': 'long'}}}, 'off': {'enabled': false}}}""");
 
@@ -54,6 +55,8 @@ class DocumentParserTest {
             {'n': '1e999999999'}              | mapper_parsing   | out of range
             {'n': true}                       | mapper_parsing   | not a JSON number
             {'exact': 1.5}                    | mapper_parsing   | decimal part
+            {'cost': 1e17}                    | mapper_parsing   | too large for its [scaling_factor]
+            {'cost': -1e300}                  | mapper_parsing   | too large for its [scaling_factor]
             {'on': 1}                         | mapper_parsing   | [true] or [false]
             {'at': '2026-02-30'}              | mapper_parsing   | failed to parse date
             {'tag': {'a': 1}}                 | mapper_parsing   | an object is not a value

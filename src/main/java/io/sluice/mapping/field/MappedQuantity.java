@@ -24,9 +24,14 @@ abstract class MappedQuantity extends MappedNumber {
 
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        add(encode(token, text), out);
+    }
+
+    /** For a value in a document. */
+    final long encode(JsonToken token, String text) {
         if (!token.isNumeric() && !(coerce && token == JsonToken.VALUE_STRING))
             throw new IllegalArgumentException("the value is not a JSON number");
-        add(encode(text), out);
+        return encode(text);
     }
 
     /** A value is rounded as it would be in a document. Whole numbers do otherwise, since 1.5 must not find 1. */

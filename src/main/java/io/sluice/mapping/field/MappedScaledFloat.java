@@ -1,8 +1,11 @@
 package io.sluice.mapping.field;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.LongSupplier;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,15 @@ final class MappedScaledFloat extends MappedQuantity {
     @Override
     long encode(String text) {
         return Math.round(parseFinite(text) * factor);
+    }
+
+    /** Rounding stops at the extreme longs, which also stand for no value in a sort. */
+    @Override
+    void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        long steps = encode(token, text);
+        if (steps == Long.MAX_VALUE || steps == Long.MIN_VALUE)
+            throw new IllegalArgumentException("the value is too large for its [scaling_factor]");
+        add(steps, out);
     }
 
     private static double parseFinite(String text) {
