@@ -58,6 +58,8 @@ class DocumentParserTest {
             {'cost': 1e17}                    | mapper_parsing   | too large for its [scaling_factor]
             {'cost': -1e300}                  | mapper_parsing   | too large for its [scaling_factor]
             {'on': 1}                         | mapper_parsing   | [true] or [false]
+            {'place': 48}                     | mapper_parsing   | not a point
+            {'place': true}                   | mapper_parsing   | not a point
             {'at': '2026-02-30'}              | mapper_parsing   | failed to parse date
             {'tag': {'a': 1}}                 | mapper_parsing   | an object is not a value
             {'tag.a': 1}                      | mapper_parsing   | not an object

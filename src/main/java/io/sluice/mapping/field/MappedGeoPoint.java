@@ -32,6 +32,8 @@ public final class MappedGeoPoint extends MappedOpaque {
     /** An object or an array comes as its JSON text. */
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        // The text of a whole number, or of true, would pass for a geohash.
+        if (token.isNumeric() || token.isBoolean()) throw new IllegalArgumentException("the value is not a point");
         GeoPoint point = token.isStructStart()
                 ? GeoPoint.parse(Json.parse(text.getBytes(StandardCharsets.UTF_8)))
                 : GeoPoint.parse(text);
