@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.Json;
 import io.sluice.mapping.date.DateFormat;
+import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.regex.Pattern;
 
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
 final class DynamicFields {
     private static final DateFormat ISO = DateFormat.of("strict_date_optional_time");
     private static final DateFormat SLASHED = DateFormat.of("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis");
-    private static final Pattern WHOLE = Pattern.compile("[+-]?\\d{1,18}");
+    private static final Pattern WHOLE = Pattern.compile("[+-]?\\d{1,19}");
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
 
     private DynamicFields() {}
@@ -31,8 +32,7 @@ final class DynamicFields {
 
     private static ObjectNode ofString(String text, ObjectNode rootMapping) {
         if (DECIMAL.matcher(text).matches()) {
-            if (rootMapping.path("numeric_detection").asBoolean(false))
-                return typed(WHOLE.matcher(text).matches() ? "long" : "float");
+            if (rootMapping.path("numeric_detection").asBoolean(false)) return typed(isLong(text) ? "long" : "float");
         } else if (rootMapping.path("date_detection").asBoolean(true)) {
             if (ISO.tryParse(text, ZoneOffset.UTC, false).isPresent()) return typed("date");
             if (SLASHED.tryParse(text, ZoneOffset.UTC, false).isPresent())
@@ -41,5 +41,9 @@ final class DynamicFields {
         ObjectNode definition = typed("text");
         definition.putObject("fields").set("keyword", typed("keyword").put("ignore_above", 256));
         return definition;
+    }
+
+    private static boolean isLong(String text) {
+        return WHOLE.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
     }
 }

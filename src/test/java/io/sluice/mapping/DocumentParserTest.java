@@ -109,6 +109,14 @@ class DocumentParserTest {
         assertThat(DocumentParser.parse(grown, "1", source)).isInstanceOf(ParsedDocument.Fields.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1234567890123456789, long", "-9223372036854775808, long", "9223372036854775808, float", "1.5, float"})
+    void aDetectedNumberIsALongIfItFitsOne(String text, String type) {
+        var needs = (ParsedDocument.NeedsMapping)
+                DocumentParser.parse(schema("{'numeric_detection': true}"), "1", bytes("{'n': '" + text + "'}"));
+        assertThat(needs.addition().at("/properties/n/type").asText()).isEqualTo(type);
+    }
+
     @Test
     void aLenientPassKeepsWhatStillFits() {
         byte[] source =
