@@ -64,6 +64,7 @@ class AnswerShapeTest {
             {'terms':{'field':'_index'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'items','doc_count':4}]}}
             {'terms':{'field':'brand'},'aggs':{'m':{'min':{'field':'absent'}}}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'acme','doc_count':2,'min#m':{'value':null}},{'key':'bolt','doc_count':1,'min#m':{'value':null}}]}}
             {'avg':{'field':'absent'}} | {'avg#a':{'value':null}}
+            {'terms':{'field':'absent','value_type':'ip','missing':'0:0::0:1'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'::1','doc_count':4}]}}
             {'sum':{'field':'price','missing':1}} | {'sum#a':{'value':58.5}}
             {'value_count':{'field':'sizes'}} | {'value_count#a':{'value':4}}
             {'cardinality':{'field':'sizes','precision_threshold':1}} | {'cardinality#a':{'value':4}}

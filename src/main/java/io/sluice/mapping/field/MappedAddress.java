@@ -1,6 +1,7 @@
 package io.sluice.mapping.field;
 
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An IPv4 or IPv6 address. Queries use points. Its doc values are its shortest text, so it aggregates as a keyword does,
@@ -40,6 +42,13 @@ public final class MappedAddress extends MappedField {
     @Override
     public boolean ignoresMalformed() {
         return ignoresMalformed;
+    }
+
+    @Override
+    public @Nullable String indexedText(JsonNode value) {
+        String text = super.indexedText(value);
+        // A source may be older than the field, and hold anything.
+        return text == null || NetUtil.createInetAddressFromIpAddressString(text) == null ? null : canonical(text);
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.common.JsonOptions;
 import io.sluice.common.SluiceException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.document.Field;
@@ -153,8 +154,18 @@ public abstract non-sealed class MappedField implements Mapped {
 
     /** The text that {@link #index} takes a source's value for, or null if it leaves the value out. */
     public @Nullable String indexedText(JsonNode value) {
-        if (!isNull(value.asToken(), value.asText())) return value.asText();
+        if (!isNull(value.asToken(), value.asText()))
+            return ignoresMalformed() && isMalformed(value) ? null : value.asText();
         return nullValue == null ? null : nullValue.asText();
+    }
+
+    private boolean isMalformed(JsonNode value) {
+        try {
+            indexValue(value.asToken(), value.asText(), new ArrayList<>());
+            return false;
+        } catch (IllegalArgumentException _) {
+            return true;
+        }
     }
 
     /** Whether it has a {@link #format}, with doc values or without. */

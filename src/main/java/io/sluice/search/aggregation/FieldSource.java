@@ -43,7 +43,8 @@ final class FieldSource {
         MappedField mapped = scope.schema().field(name);
         MappedField field = mapped == null ? standIn : mapped;
         if (field.requireDocValues() == DocValues.KEYWORD) {
-            return new KeywordColumn(mapped, missing == null ? null : missing.asText(), scope.terms());
+            String substitute = missing == null ? null : KeywordColumn.keyOf(field, missing);
+            return new KeywordColumn(mapped, substitute, scope.terms());
         }
         return new NumberColumn(field, mapped != null, field.format(pattern, timeZone), missing, scope.nowMillis());
     }

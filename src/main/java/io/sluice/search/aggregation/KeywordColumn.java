@@ -24,6 +24,10 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Segm
 
     @Override
     public Object keyOf(JsonNode value) {
+        return keyOf(field, value);
+    }
+
+    static String keyOf(@Nullable MappedField field, JsonNode value) {
         return field instanceof MappedAddress addresses ? addresses.canonical(value.asText()) : value.asText();
     }
 
