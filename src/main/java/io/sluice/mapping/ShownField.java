@@ -29,7 +29,8 @@ public record ShownField(MappedField field, @Nullable ValueFormat format) {
     public JsonNode ofDocValue(long docValue) {
         if (field.type().equals("boolean")) return BooleanNode.valueOf(docValue != 0);
         ValueFormat numbers = Objects.requireNonNull(format);
-        String text = numbers.text(field.decode(docValue));
+        String text =
+                field.isDecimal() ? numbers.text(field.decode(docValue)) : numbers.exactText(field.exact(docValue));
         return text != null ? TextNode.valueOf(text) : numbers.sortValue(docValue);
     }
 

@@ -30,4 +30,15 @@ class ShownFieldTest {
         assertThat(Json.MAPPER.createArrayNode().addAll(field.inSource(schema, json(source))))
                 .hasToString(shown.replace('\'', '"'));
     }
+
+    @ParameterizedTest
+    @CsvSource({"long, 9007199254740993", "unsigned_long, 18446744073709551615"})
+    void aFormatKeepsEveryDigit(String type, String number) {
+        Schema schema = Schema.of(Json.object(), json("{'properties': {'f': {'type': '" + type + "'}}}"));
+        ShownField field = ShownField.of(Objects.requireNonNull(schema.field("f")), "0");
+        assertThat(field.inSource(schema, json("{'f': " + number + "}"))
+                        .getFirst()
+                        .asText())
+                .isEqualTo(number);
+    }
 }

@@ -57,7 +57,12 @@ final class NumberFormat implements ValueFormat {
     }
 
     @Override
-    public synchronized @Nullable String text(double value) {
+    public @Nullable String text(double value) {
+        return pattern == null ? null : exactText(value);
+    }
+
+    @Override
+    public synchronized @Nullable String exactText(Number value) {
         return pattern == null ? null : pattern.format(value);
     }
 }

@@ -18,4 +18,9 @@ public interface ValueFormat {
     /** The text for {@code key_as_string} and its like, or null if the number says it all. */
     @Nullable
     String text(double value);
+
+    /** The same for a value that a double may not hold, such as a long of 19 digits. */
+    default @Nullable String exactText(Number value) {
+        return text(value.doubleValue());
+    }
 }

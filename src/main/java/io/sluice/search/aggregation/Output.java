@@ -34,8 +34,8 @@ public final class Output {
     }
 
     /** Writes {@code name_as_string}, if the format has a text for the value. */
-    void asString(String name, ValueFormat format, double value) throws IOException {
-        String text = format.text(value);
+    void asString(String name, ValueFormat format, Number value) throws IOException {
+        String text = format.exactText(value);
         if (text != null) json.writeStringField(name + "_as_string", text);
     }
 

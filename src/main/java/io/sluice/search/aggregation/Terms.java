@@ -277,8 +277,7 @@ final class Terms implements Aggregation {
                 Scalars.render(
                         kind == DocValues.DOUBLE && key instanceof Number number ? number.doubleValue() : key,
                         output.json);
-                if (format != null && key instanceof Number number)
-                    output.asString("key", format, number.doubleValue());
+                if (format != null && key instanceof Number number) output.asString("key", format, number);
                 if (showError) {
                     output.json.writeNumberField(
                             "doc_count_error_upper_bound",
