@@ -64,6 +64,8 @@ class AnswerShapeTest {
             {'terms':{'field':'_index'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'items','doc_count':4}]}}
             {'terms':{'field':'brand'},'aggs':{'m':{'min':{'field':'absent'}}}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'acme','doc_count':2,'min#m':{'value':null}},{'key':'bolt','doc_count':1,'min#m':{'value':null}}]}}
             {'avg':{'field':'absent'}} | {'avg#a':{'value':null}}
+            {'range':{'field':'weight','missing':0.1,'ranges':[{'from':0.1}]}} | {'range#a':{'buckets':[{'key':'0.1-*','from':0.1,'doc_count':4}]}}
+            {'range':{'field':'weight','ranges':[{'to':0.100000002},{'from':0.100000002}]}} | {'range#a':{'buckets':[{'key':'*-0.100000002','to':0.100000002,'doc_count':0},{'key':'0.100000002-*','from':0.100000002,'doc_count':1}]}}
             {'terms':{'field':'sizes','missing':9007199254740993,'format':'0','size':1}} | {'lterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':4,'buckets':[{'key':9007199254740993,'key_as_string':'9007199254740993','doc_count':2}]}}
             {'terms':{'field':'absent','value_type':'ip','missing':'0:0::0:1'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'::1','doc_count':4}]}}
             {'sum':{'field':'price','missing':1}} | {'sum#a':{'value':58.5}}

@@ -29,6 +29,12 @@ final class MappedDecimal extends MappedQuantity {
     }
 
     @Override
+    public double roundBound(double bound) {
+        if (!single) return bound;
+        return half ? Float.float16ToFloat(Float.floatToFloat16((float) bound)) : (float) bound;
+    }
+
+    @Override
     public Query rangeQuery(Bounds bounds, LongSupplier nowMillis) {
         return between(
                 bounds.from() == null ? Long.MIN_VALUE : encode(bounds.from()), bounds.includeFrom(),
@@ -47,8 +53,7 @@ final class MappedDecimal extends MappedQuantity {
 
     @Override
     long encode(String text) {
-        double value = single ? Float.parseFloat(text) : Double.parseDouble(text);
-        if (half) value = Float.float16ToFloat(Float.floatToFloat16((float) value));
+        double value = roundBound(single ? Float.parseFloat(text) : Double.parseDouble(text));
         if (!Double.isFinite(value)) throw new IllegalArgumentException("[" + type() + "] supports only finite values");
         return NumericUtils.doubleToSortableLong(value);
     }

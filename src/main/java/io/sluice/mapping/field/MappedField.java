@@ -107,6 +107,11 @@ public abstract non-sealed class MappedField implements Mapped {
         return (double) docValue;
     }
 
+    /** A range's bound at the precision of this field's values, so that a value which was written like it is equal to it. */
+    public double roundBound(double bound) {
+        return bound;
+    }
+
     /** For whole numbers: a {@link Long} if it fits one, and else a {@link java.math.BigInteger}. */
     public Number exact(long docValue) {
         return docValue;

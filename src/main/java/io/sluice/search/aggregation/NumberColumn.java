@@ -1,6 +1,7 @@
 package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.syntax.Scalars;
@@ -29,6 +30,18 @@ final class NumberColumn implements Column {
         this.format = format;
         this.nowMillis = nowMillis;
         this.missing = missing == null ? null : (Number) keyOf(missing);
+    }
+
+    /** This column with its {@code missing} value rounded like the bounds that it will be compared with. */
+    NumberColumn forRanges() {
+        if (missing == null || whole) return this;
+        return new NumberColumn(
+                field, mapped, format, DoubleNode.valueOf(field.roundBound(missing.doubleValue())), nowMillis);
+    }
+
+    /** As a range query takes it, so that a bucket counts what the filter for it finds. */
+    double parseBound(JsonNode value) {
+        return field.roundBound(parse(value));
     }
 
     double parse(JsonNode value) {

@@ -85,8 +85,8 @@ final class Ranges implements Aggregation {
 
     @Override
     public Binding bind(Scope scope) throws IOException {
-        NumberColumn column = source.numbers(scope);
-        Span[] spans = spans(column::parse);
+        NumberColumn column = source.numbers(scope).forRanges();
+        Span[] spans = spans(column::parseBound);
         Aggregations.Bound bound = children.bind(scope);
         return segment -> {
             NumberColumn.Numbers values = column.open(segment);
