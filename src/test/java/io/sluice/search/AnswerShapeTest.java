@@ -154,6 +154,8 @@ class AnswerShapeTest {
             {'size':-1} | [size] parameter cannot be negative
             {'size':'many'} | [size]
             {'sort':'title'} | title
+            {'query':{'multi_match':{'query':'red','fields':['title^3e38'],'boost':10}}} | boost must be
+            {'query':{'multi_match':{'query':'red','fields':['title^-1','brand'],'analyzer':'standard','type':'cross_fields'}}} | boost must be
             {'sort':'absent'} | No mapping found for [absent]
             {'sort':{'_index':{'unmapped_type':'keyword'}}} | [sort] does not support the metadata field [_index]
             {'docvalue_fields':['_index']} | [docvalue_fields] does not support the metadata field [_index]

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.common.SluiceException;
 import io.sluice.search.aggregation.SegmentColumns;
 import java.io.IOException;
 import java.util.List;
@@ -32,6 +33,16 @@ final class ShardScanner extends IndexSearcher {
         this.rank = rank;
         this.columns = columns;
         this.pulse = pulse;
+    }
+
+    /** Some mistakes show only now, such as boosts that multiply to more than a float holds. No other copy would do better. */
+    @Override
+    public Query rewrite(Query query) throws IOException {
+        try {
+            return super.rewrite(query);
+        } catch (IllegalArgumentException e) {
+            throw SluiceException.illegalArgument("failed to create query: " + e.getMessage());
+        }
     }
 
     /** Null if the query may have many matches here. The last answer is remembered. */
