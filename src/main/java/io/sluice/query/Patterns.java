@@ -23,7 +23,7 @@ final class Patterns {
     private static final int MAX_BYTES = 999;
 
     private static final int WORK_LIMIT = Operations.DEFAULT_DETERMINIZE_WORK_LIMIT;
-    private static final Pattern WILDCARD_PART = Pattern.compile("\\\\.|[*?]|([^\\\\*?]+)", Pattern.DOTALL);
+    private static final Pattern WILDCARD_PART = Pattern.compile("\\\\.?|[*?]|([^\\\\*?]+)", Pattern.DOTALL);
 
     private Patterns() {}
 
@@ -45,6 +45,8 @@ final class Patterns {
                         switch (part.group()) {
                             case "*" -> Automata.makeAnyString();
                             case "?" -> Automata.makeAnyChar();
+                            // With nothing left to escape, it stands for itself.
+                            case "\\" -> Automata.makeChar('\\');
                             default ->
                                 Automata.makeCaseInsensitiveString(
                                         part.group().substring(part.group(1) == null ? 1 : 0));

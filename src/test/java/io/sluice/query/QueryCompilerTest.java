@@ -40,6 +40,7 @@ class QueryCompilerTest {
             {'term': {'rating': 0.1}}                                                       ; d0
             {'term': {'listed': '2026-02-10'}}                                              ; d0
             {'term': {'title': {'value': 'BOOT', 'case_insensitive': true}}}                ; d2
+            {'wildcard': {'title': {'value': 'BOOT\\\\', 'case_insensitive': true}}}           ; ``
             {'term': {'unmapped': 1}}                                                       ;
             {'terms': {'stock': [9, '3', 1.5]}}                                             ; d1 d2
             {'ids': {'values': ['d1', 'none']}}                                             ; d1

@@ -154,6 +154,7 @@ class AnswerShapeTest {
             {'size':-1} | [size] parameter cannot be negative
             {'size':'many'} | [size]
             {'sort':'title'} | title
+            {'aggs':{'a':{'terms':{'field':'brand','exclude':[['acme']]}}}} | may list only
             {'query':{'multi_match':{'query':'red','fields':['title^3e38'],'boost':10}}} | boost must be
             {'query':{'multi_match':{'query':'red','fields':['title^-1','brand'],'analyzer':'standard','type':'cross_fields'}}} | boost must be
             {'sort':'absent'} | No mapping found for [absent]

@@ -37,6 +37,8 @@ interface TermFilter {
     }
 
     private static TermFilter parse(String name, JsonNode filter) {
+        if (filter.isArray() && filter.valueStream().anyMatch(value -> value.isNull() || value.isContainerNode()))
+            throw SluiceException.parsing("[" + name + "] may list only strings, numbers and booleans");
         if (filter.isArray())
             return column -> filter.valueStream().map(column::keyOf).collect(Collectors.toSet())::contains;
         return filter.isObject() ? partition(Options.of(name, filter)) : pattern(name, filter.asText());
