@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -172,8 +173,11 @@ sealed interface DateLayout {
                         get(given, ChronoField.MINUTE_OF_HOUR, roundUp ? 59 : 0),
                         get(given, ChronoField.SECOND_OF_MINUTE, roundUp ? 59 : 0),
                         get(given, ChronoField.NANO_OF_SECOND, roundUp ? 999_999_999 : 0));
-                return OptionalLong.of(
-                        date(fields).atTime(time).atZone(written).toInstant().toEpochMilli());
+                ZonedDateTime instant = date(fields).atTime(time).atZone(written);
+                // If the clocks go back at midnight, a whole day ends with the second showing of its last hour.
+                if (roundUp && !fields.isSupported(ChronoField.HOUR_OF_AMPM))
+                    instant = instant.withLaterOffsetAtOverlap();
+                return OptionalLong.of(instant.toInstant().toEpochMilli());
             } catch (DateTimeException | ArithmeticException noSuchDate) {
                 return OptionalLong.empty();
             }

@@ -3,6 +3,7 @@ package io.sluice.mapping.date;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
@@ -32,7 +33,7 @@ public record DateMath(DateFormat format, ZoneId zone) {
                 String operation = step.group(1);
                 ChronoUnit unit = unit(step.group(2));
                 if (operation.equals("/")) {
-                    time = roundUp ? floor(time, unit).plus(1, unit).minus(1, ChronoUnit.MILLIS) : floor(time, unit);
+                    time = roundUp ? next(time, unit).minus(1, ChronoUnit.MILLIS) : floor(time, unit);
                 } else {
                     time = time.plus(Long.parseLong(operation.length() == 1 ? operation + "1" : operation), unit);
                 }
@@ -43,13 +44,23 @@ public record DateMath(DateFormat format, ZoneId zone) {
         }
     }
 
+    /** Where the clocks change at midnight, a day may begin at 01:00, or at the first of two midnights. */
     private static ZonedDateTime floor(ZonedDateTime time, ChronoUnit unit) {
-        return switch (unit) {
-            case YEARS -> time.withDayOfYear(1).truncatedTo(ChronoUnit.DAYS);
-            case MONTHS -> time.withDayOfMonth(1).truncatedTo(ChronoUnit.DAYS);
-            case WEEKS -> time.with(DayOfWeek.MONDAY).truncatedTo(ChronoUnit.DAYS);
-            default -> time.truncatedTo(unit);
+        if (unit.isTimeBased()) return time.truncatedTo(unit);
+        LocalDate day = time.toLocalDate();
+        LocalDate first = switch (unit) {
+            case YEARS -> day.withDayOfYear(1);
+            case MONTHS -> day.withDayOfMonth(1);
+            case WEEKS -> day.with(DayOfWeek.MONDAY);
+            default -> day;
         };
+        return first.atStartOfDay(time.getZone());
+    }
+
+    /** The start of the unit after the one that holds the time. */
+    private static ZonedDateTime next(ZonedDateTime time, ChronoUnit unit) {
+        ZonedDateTime later = floor(time, unit).plus(1, unit);
+        return unit.isTimeBased() ? later : floor(later, unit);
     }
 
     private static ChronoUnit unit(String letter) {

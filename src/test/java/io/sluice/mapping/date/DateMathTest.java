@@ -15,6 +15,10 @@ class DateMathTest {
             date_optional_time, UTC,           now-1M/d,        2026-02-28T00:00:00Z,     2026-02-28T23:59:59.999Z
             date_optional_time, UTC,           now/w,           2026-03-30T00:00:00Z,     2026-04-05T23:59:59.999Z
             date_optional_time, Europe/Berlin, now-2d/d,        2026-03-28T23:00:00Z,     2026-03-29T21:59:59.999Z
+            date_optional_time, America/Santiago, 2025-09-07||/d, 2025-09-07T04:00:00Z,   2025-09-08T02:59:59.999Z
+            date_optional_time, America/Santiago, 2025-04-05,   2025-04-05T03:00:00Z,     2025-04-06T03:59:59.999Z
+            date_optional_time, America/Santiago, 2025-04-05T23:30, 2025-04-06T02:30:00Z, 2025-04-06T02:30:59.999Z
+            date_optional_time, America/Havana, 2025-11-02T12||/d, 2025-11-02T04:00:00Z,  2025-11-03T04:59:59.999Z
             date_optional_time, UTC,           2026-1-5||+y+2h, 2027-01-05T02:00:00Z,     2027-01-05T02:00:00Z
             date_optional_time, UTC,           2026-02,         2026-02-01T00:00:00Z,     2026-02-01T23:59:59.999Z
             date_optional_time, +02:00,        2026-02-09T10,   2026-02-09T08:00:00Z,     2026-02-09T08:59:59.999Z
