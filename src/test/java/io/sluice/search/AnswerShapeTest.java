@@ -79,6 +79,14 @@ class AnswerShapeTest {
     }
 
     @Test
+    void aPatternThatWouldOverflowTheStackIsRefused() {
+        String body = "{'aggs':{'a':{'terms':{'field':'brand','include':'%s'}}}}";
+        SearchRig.assertFails(client.request("search", "", body.formatted("(".repeat(999))), 400, "parentheses");
+        JsonNode deepest = client.search("", body.formatted("(".repeat(256) + "bolt" + ")".repeat(256)));
+        assertThat(deepest.findValuesAsText("key")).containsExactly("bolt");
+    }
+
+    @Test
     void aGlobalAggregationIgnoresTheQuery() {
         JsonNode answer = client.search("q=title:shoe", "{'aggs':{'all':{'global':{}}}}");
         assertThat(answer.at("/hits/total/value").asInt()).isOne();

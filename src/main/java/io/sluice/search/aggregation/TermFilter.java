@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 interface TermFilter {
     int MAX_PATTERN_LENGTH = 1_000;
 
+    /** Lucene's parser calls itself at each one. */
+    int MAX_GROUPS = 256;
+
     /** OpenSearch's, so that both put a term in the same partition. */
     int PARTITION_SEED = 31;
 
@@ -75,6 +78,9 @@ interface TermFilter {
         if (pattern.length() > MAX_PATTERN_LENGTH)
             throw SluiceException.illegalArgument(
                     "the [" + name + "] pattern is longer than " + MAX_PATTERN_LENGTH + " characters");
+        if (pattern.chars().filter(character -> character == '(').count() > MAX_GROUPS)
+            throw SluiceException.illegalArgument(
+                    "the [" + name + "] pattern opens more than " + MAX_GROUPS + " parentheses");
         CharacterRunAutomaton automaton;
         try {
             RegExp parsed = new RegExp(pattern);
