@@ -96,6 +96,10 @@ final class Reads {
         } catch (IndexSearcher.TooManyClauses e) {
             return List.of(new Outcome.Failed(
                     SluiceException.illegalArgument("the query has too many clauses: " + e.getMessage())));
+        } catch (IllegalArgumentException e) {
+            // Lucene checks some things, such as boosts, only as it rewrites a query.
+            return List.of(
+                    new Outcome.Failed(SluiceException.illegalArgument("failed to create query: " + e.getMessage())));
         }
         StoredDocuments stored = new StoredDocuments(view.reader());
         List<Outcome> found = new ArrayList<>(hits.length);

@@ -200,6 +200,13 @@ class DocumentsIT {
     }
 
     @Test
+    void deleteByQueryIsRefusedAtOnceIfLuceneRefusesItsQuery() {
+        call("PUT", "/boosted/_doc/1?refresh", "{'a':'red','b':'red'}").ok();
+        String query = "{'query':{'multi_match':{'query':'red','fields':['a^-1','b'],'type':'cross_fields'}}}";
+        assertError(call("POST", "/boosted/_delete_by_query", query), 400, "illegal_argument");
+    }
+
+    @Test
     void deleteByQuerySparesWhatChangedSinceItWasPublished() {
         create(
                 "sweep",
