@@ -6,7 +6,6 @@ import io.sluice.cluster.Layout;
 import io.sluice.common.Decoder;
 import io.sluice.common.Encoder;
 import io.sluice.common.ShardId;
-import io.sluice.common.SluiceException;
 import io.sluice.transport.Transport;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
@@ -92,7 +91,7 @@ final class Courier implements AutoCloseable {
         Delivery delivery = attempt.delivery();
         if (!delivery.settle(attempt, reply)) return;
         if (catalog.current().byUuid(delivery.shard().indexUuid()) == null) {
-            delivery.reply().completeExceptionally(SluiceException.indexNotFound(delivery.index()));
+            delivery.onIndexDeleted();
         } else {
             long pause = Math.min(MAX_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << Math.min(attempt.number(), 8));
             later(delivery, pause);

@@ -54,10 +54,6 @@ final class Delivery {
         this.patience = patience;
     }
 
-    String index() {
-        return index;
-    }
-
     ShardId shard() {
         return shard;
     }
@@ -122,6 +118,19 @@ final class Delivery {
             reply.completeExceptionally(SluiceException.rejected(refused.reason()));
         else reply.complete(answer);
         return false;
+    }
+
+    /** A 404 tells the client that nothing was applied, so a write that may have been gets a 503. */
+    void onIndexDeleted() {
+        SluiceException failure;
+        synchronized (this) {
+            if (finished) return;
+            finished = true;
+            failure = request instanceof ShardRequest.Writes && (inDoubt || awaitingReply)
+                    ? unavailable("[" + index + "] was deleted, and the write may have been saved before that")
+                    : SluiceException.indexNotFound(index);
+        }
+        reply.completeExceptionally(failure);
     }
 
     void giveUp() {

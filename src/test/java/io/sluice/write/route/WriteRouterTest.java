@@ -241,4 +241,14 @@ class WriteRouterTest {
         catalog.update(current -> current.without(catalog.index())).join();
         assertThat(write.join()).containsExactly("failed 404");
     }
+
+    @Test
+    void aWriteInDoubtIsNoClientErrorWhenItsIndexIsDeleted() throws Exception {
+        link.hold();
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        await(() -> !link.records.isEmpty());
+        assign(null);
+        catalog.update(current -> current.without(catalog.index())).join();
+        assertThat(write.join()).containsExactly("failed 503");
+    }
 }
