@@ -1,5 +1,6 @@
 package io.sluice.coordinator;
 
+import io.sluice.common.Arguments.MistakeException;
 import io.sluice.security.Security;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,16 +23,14 @@ public record CoordinatorSettings(
         @Nullable Security security) {
     public CoordinatorSettings {
         members = List.copyOf(members);
-        if (port < 1 || port > 0xFFFF)
-            throw new IllegalArgumentException("--port must be from 1 to 65535, was " + port);
-        if (members.size() == 1)
-            throw new IllegalArgumentException("--members needs at least two; leave it out to run alone");
+        if (port < 1 || port > 0xFFFF) throw new MistakeException("--port must be from 1 to 65535, was " + port);
+        if (members.size() == 1) throw new MistakeException("--members needs at least two; leave it out to run alone");
         if (members.isEmpty() ? id != 0 : id < 1 || id > members.size()) {
-            throw new IllegalArgumentException("--id must be this member's position in --members, counting from 1");
+            throw new MistakeException("--id must be this member's position in --members, counting from 1");
         }
         for (String member : members) {
             if (!member.matches(".+:[0-9]{1,5}:[0-9]{1,5}")) {
-                throw new IllegalArgumentException("a member is host:quorumPort:electionPort, not [" + member + "]");
+                throw new MistakeException("a member is host:quorumPort:electionPort, not [" + member + "]");
             }
         }
     }

@@ -88,6 +88,8 @@ public final class SecurityFiles {
                 "",
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.writeString(draft, text);
+        // Root may be changing the files of the account that the nodes run as.
+        if (Files.exists(file)) Files.setOwner(draft, Files.getOwner(file));
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

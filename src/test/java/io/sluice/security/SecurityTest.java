@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
@@ -50,6 +52,17 @@ class SecurityTest {
         assertThat(security.storeSecretKey()).isEqualTo(before);
         assertThatThrownBy(() -> SecurityFiles.generate(folder.resolve("other"), List.of("https://a:9200")))
                 .hasMessageContaining("[https://a:9200]");
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root")
+    void rootLeavesTheUsersFileWithItsOwner() throws IOException {
+        Path users = security.directory().resolve(Security.USERS);
+        UserPrincipal service =
+                users.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
+        Files.setOwner(users, service);
+        SecurityFiles.putUser(security, "auditor", Role.READ);
+        assertThat(Files.getOwner(users)).isEqualTo(service);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sluice.cluster.control;
 
+import io.sluice.common.Arguments.MistakeException;
 import io.sluice.security.Security;
 import io.sluice.transport.HostAndPort;
 import java.time.Duration;
@@ -24,14 +25,13 @@ public record ClusterSettings(
         @Nullable Security security) {
     public ClusterSettings {
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
-            throw new IllegalArgumentException(
+            throw new MistakeException(
                     "a node name is 1 to 64 letters, digits, dots, dashes or underscores, and starts with a letter or digit: ["
                             + name + "]");
         }
         HostAndPort.parse(transportAddress);
-        if (!(storeRps >= 0))
-            throw new IllegalArgumentException("the store's request cap must be 0 or more, was " + storeRps);
+        if (!(storeRps >= 0)) throw new MistakeException("the store's request cap must be 0 or more, was " + storeRps);
         if (replaceAfter.isNegative())
-            throw new IllegalArgumentException("the time before an absent node is replaced is negative");
+            throw new MistakeException("the time before an absent node is replaced is negative");
     }
 }

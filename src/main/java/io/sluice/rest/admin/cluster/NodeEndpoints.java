@@ -75,7 +75,8 @@ public final class NodeEndpoints {
     }
 
     public static String host(Layout.Member member) {
-        return URI.create(member.httpUrl()).getHost();
+        // A URI has no host if the name has an underscore, as a container's may.
+        return URI.create(member.httpUrl()).getAuthority().replaceFirst(":\\d+$", "");
     }
 
     public static String httpAddress(Layout.Member member) {
