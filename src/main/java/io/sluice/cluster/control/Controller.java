@@ -197,6 +197,7 @@ final class Controller implements Prober.Listener {
     private void watchMembersOf(Layout layout) {
         for (Layout.Member member : layout.nodes().values()) {
             if (!prober.knows(member.name())) prober.add(member.name(), member.transportAddress(), member.alive());
+            else if (member.alive()) prober.detector.presumeAlive(member.name());
         }
     }
 

@@ -61,6 +61,11 @@ final class FailureDetector {
         contacts.put(node, contact);
     }
 
+    /** A newer layout has the node back, so its silence calls for a verdict after all. */
+    void presumeAlive(String node) {
+        Objects.requireNonNull(contacts.get(node)).gone = false;
+    }
+
     void forget(String node) {
         contacts.remove(node);
     }

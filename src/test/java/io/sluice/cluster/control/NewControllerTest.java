@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A controller does not blame other nodes for its own slowness, and still fails over those that are gone. */
 class NewControllerTest {
@@ -79,6 +81,27 @@ class NewControllerTest {
                 assertThat(cluster.runUntil(() -> cluster.convicted.contains(VICTIM)))
                         .isLessThan(3_100);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeWhoseReturnTheSuccessorMissedIsStillFailedOver(boolean killed) {
+        try (var cluster = new ControlledCluster(6)) {
+            String old = cluster.names.getLast();
+            String witness = "n002";
+            cluster.kill(VICTIM);
+            cluster.runUntil(() -> !cluster.layoutOf(NEXT).isAlive(VICTIM));
+            cluster.network = (from, to, _) -> from.equals(old) && to.equals(NEXT) ? ControlledCluster.NEVER : 1;
+            cluster.restart(VICTIM);
+            cluster.runUntil(() -> cluster.layoutOf(witness).isAlive(VICTIM));
+
+            cluster.kill(old);
+            if (killed) cluster.kill(VICTIM);
+            else cluster.pause(VICTIM);
+            cluster.elect(NEXT);
+            assertThat(cluster.runUntil(() -> !cluster.layoutOf(witness).isAlive(VICTIM)))
+                    .isLessThan(killed ? 300 : 3_100);
         }
     }
 
