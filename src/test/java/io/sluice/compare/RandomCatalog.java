@@ -138,7 +138,9 @@ public final class RandomCatalog {
                 1.5,
                 300,
                 4000.0,
-                1e40,
+                // The price may be a scaled float, where OpenSearch indexes another number in place of one that
+                // overflows.
+                field.equals("price") ? 1e16 : 1e40,
                 "2026-02-30",
                 "2026-02-03",
                 "2026/02/03",

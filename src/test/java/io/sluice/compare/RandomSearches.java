@@ -110,8 +110,10 @@ final class RandomSearches {
                                 dice.maybe(true),
                                 "ranges",
                                 List.of(
-                                        object("to", 3.3),
-                                        object("from", 3.3, "to", 10, "key", dice.maybe("middle")),
+                                        // Documents have this value, and a float holds it exactly. OpenSearch rounds
+                                        // other bounds only at times.
+                                        object("to", 8.25),
+                                        object("from", 8.25, "to", 10, "key", dice.maybe("middle")),
                                         object("from", 7))));
             case 4 ->
                 object(
