@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** L2: a replica falls 200 checkpoints behind in the middle of a fetch, through a merge, cleanups and a failover. */
+/** A replica falls 200 checkpoints behind in the middle of a fetch, through a merge, cleanups and a failover. */
 final class LaggingReplicaIT {
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=4", "--node-arg=--cleanup-grace=1s");

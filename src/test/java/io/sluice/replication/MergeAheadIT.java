@@ -15,7 +15,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** L1 in small: however long a merged segment takes to travel, refreshes go on and no search is refused. */
+/** However long a merged segment takes to travel, refreshes go on and no search is refused. */
 final class MergeAheadIT {
     @RegisterExtension
     final TestCluster cluster = new TestCluster();

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** L3: a primary is paused just before a store write, and wakes after the failover and after cleanup. */
+/** A primary is paused just before a store write, and wakes after the failover and after cleanup. */
 final class PausedPrimaryIT {
     private final Path journal = Files.createTempFile("sluice-journal-", ".jsonl");
 

@@ -15,7 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Notices that the controller has stopped probing, so that a dead one need not hold the election until its session expires.
- * Only a few nodes keep watch, from every zone, and one first asks the others whether they miss the controller too. A node that is itself cut off would otherwise unseat a healthy one.
+ * Only a few nodes keep watch, from every zone, and one first asks the others whether they miss the controller too. A node
+ * that is itself cut off would otherwise unseat a healthy one.
  */
 final class ControllerWatch {
     /** How late a probe must be. */

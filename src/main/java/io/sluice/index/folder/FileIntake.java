@@ -42,6 +42,7 @@ public final class FileIntake {
     public boolean has(IndexFile file) throws IOException {
         folder.ensureOpen();
         if (folder.keepIfWhole(file)) return true;
+        // Asked again, since another thread may have just turned it from unproven into whole.
         if (!folder.isUnproven(file.name())) return folder.keepIfWhole(file);
         if (!claim(file.name(), Activity.CHECK)) return false;
         try {

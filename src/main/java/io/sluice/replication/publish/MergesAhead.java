@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
-/** Holds a shard's large merges back until its replicas have them, while refreshes go on with the old segments (L1). */
+/** Holds a shard's large merges back until its replicas have them, while refreshes go on with the old segments. */
 final class MergesAhead {
 
     private static final long POLL_MILLIS = 250;

@@ -155,8 +155,7 @@ final class PrimaryShard implements Primary {
         try {
             batch.apply(term, () -> host.memory().hasRoomForMarker(ledger.markers()));
             counts.add(batch.outcomes());
-            // An earlier attempt that is still on its way must find a receipt, or a "conflict" could be applied after
-            // all.
+            // An earlier attempt still on its way must find a receipt, or a "conflict" could be applied after all.
             if (batch.written().isEmpty() && !inDoubt) return link.confirm();
             LogRecord record = new LogRecord(
                     ledger.lastRecord() + 1,
