@@ -28,6 +28,7 @@
 | Review | Overlapping fuzzy terms were scored by a hash seed of the JVM, so replicas could rank differently | The order is fixed |
 | Review | `_delete_by_query` ignored a write block. Paging skipped or repeated hits over a field that is long in one index and float in another. A scroll froze `now` for other searches | Each has a fix and a test |
 | Review | A new controller that had missed a node's return inherited it as alive, while its failure detector still had it as gone. If that node died before answering, it was never failed over | The detector follows the inherited layout |
+| Review | After a controller whose clock was ahead, two overlapping campaigns could pick the same epoch. Neither outranked the other, so both stayed in office | A node that hears one epoch from two candidates reports the next |
 | Review of the checker | Once journals were read one at a time, a stray manifest could stand in for the one that a head named | The judge matches its key, offset and length. Matching the key alone, our first fix, still passed three bad histories |
 | Review | An index deleted between a node's claim of a shard and its first checkpoint ended that node's whole writer. Not ending it would not have been enough: with no checkpoint to release, the deletion seals the writer 10 s later. Skipping that seal would let a slow primary take writes after the deletion | The claimant, which alone knows that it will never publish, writes the tombstone |
 | Review of the simulation | Once its nodes refused a deleted index, they all knew of a deletion at the same instant. A real node knows only when its catalog does, so no schedule was left in which one promoted a deleted shard | Each node learns after its own lag, from none to never. The product passed as it was |

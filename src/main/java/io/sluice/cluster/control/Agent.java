@@ -51,8 +51,9 @@ final class Agent implements AutoCloseable {
     private volatile long highestEpoch;
     private volatile long probedAtNanos = System.nanoTime();
 
-    // Only the thread uses this.
+    // Only the thread uses these.
     private @Nullable Report lastReport;
+    private String epochOwner = "";
 
     Agent(
             Registration self,
@@ -68,7 +69,7 @@ final class Agent implements AutoCloseable {
     }
 
     void start() {
-        transport.register(Actions.PROBE, (_, probe) -> answer(() -> report(Probe.fromBytes(probe))));
+        transport.register(Actions.PROBE, (from, probe) -> answer(() -> report(from, Probe.fromBytes(probe))));
         transport.register(
                 Actions.FETCH_LAYOUT,
                 (_, _) -> answer(() -> LayoutDelta.whole(layout).toBytes()));
@@ -132,10 +133,10 @@ final class Agent implements AutoCloseable {
         return CompletableFuture.supplyAsync(work, thread);
     }
 
-    private byte[] report(Probe probe) {
+    private byte[] report(String from, Probe probe) {
         probedAtNanos = System.nanoTime();
         if (probe.requestShare() > 0) onShare.accept(probe.requestShare());
-        highestEpoch = Math.max(highestEpoch, probe.epoch());
+        noteEpoch(from, probe.epoch());
         accept(probe.deltas());
         nudged.set(false);
         Report base = lastReport != null && lastReport.number() == probe.knownReport() ? lastReport : null;
@@ -149,6 +150,13 @@ final class Agent implements AutoCloseable {
                 addresses.unreachable(),
                 StatusDelta.forController(status.get()));
         return lastReport.toBytes(base);
+    }
+
+    /** Two candidates with one epoch could not outrank each other. So it is used up, and the elected one picks again. */
+    private void noteEpoch(String from, long epoch) {
+        if (epoch < highestEpoch || (epoch == highestEpoch && from.equals(epochOwner))) return;
+        highestEpoch = epoch == highestEpoch ? epoch + 1 : epoch;
+        epochOwner = from;
     }
 
     private void accept(List<byte[]> deltas) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number never repeats, even after a restart
  * @param layout the one that the node has now
- * @param highestEpoch of any controller that has probed it
+ * @param highestEpoch of any controller that has probed it, or one more if two had the same
  * @param unreachable the nodes that it cannot reach
  */
 record Report(

@@ -108,6 +108,19 @@ final class ControlledCluster implements AutoCloseable {
         nodes.put(node, new Node(node)).agent.close();
     }
 
+    /** As if a candidate with that epoch had reached every node, and then died. */
+    void announce(long epoch) {
+        byte[] probe = new Probe(epoch, 0, 0, List.of()).toBytes();
+        for (Node node : nodes.values()) node.answer("departed", Actions.PROBE, probe, new CompletableFuture<>());
+    }
+
+    List<String> inOffice() {
+        return nodes.values().stream()
+                .filter(node -> !node.killed && node.controller != null && node.controller.isPlanning())
+                .map(node -> node.self.name())
+                .toList();
+    }
+
     long nowMillis() {
         return nowMillis;
     }

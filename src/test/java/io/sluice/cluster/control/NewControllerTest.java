@@ -2,9 +2,11 @@ package io.sluice.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A controller does not blame other nodes for its own slowness, and still fails over those that are gone. */
@@ -102,6 +104,24 @@ class NewControllerTest {
             cluster.elect(NEXT);
             assertThat(cluster.runUntil(() -> !cluster.layoutOf(witness).isAlive(VICTIM)))
                     .isLessThan(killed ? 300 : 3_100);
+        }
+    }
+
+    /** After a controller whose clock was ahead, candidates count up from its epoch, and two may pick the same. */
+    @ParameterizedTest
+    @CsvSource({"10, 0", "10, 2", "10, 9", "900, 0", "900, 300", "900, 690"})
+    void ofTwoOverlappingCampaignsOnlyTheElectedOneStaysInOffice(long linkMillis, long apartMillis) {
+        try (var cluster = new ControlledCluster(6)) {
+            String earlier = "n002";
+            cluster.kill(cluster.names.getLast());
+            cluster.announce(System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+            cluster.network = (from, to, _) -> from.equals(earlier) && to.equals(NEXT) ? linkMillis : 10;
+            cluster.elect(earlier);
+            cluster.runFor(apartMillis);
+            cluster.elect(NEXT);
+            cluster.runFor(3_000);
+            assertThat(cluster.inOffice()).containsExactly(NEXT);
+            assertThat(cluster.layoutOf(earlier).controller()).isEqualTo(NEXT);
         }
     }
 
