@@ -27,3 +27,5 @@ Commit `b8a2d46` has a switch for each variant, and the next commit takes them o
 - **Hedging made no difference that these runs can see**, which we had not expected. We kept it because a bulk at full scale waits for up to 20 writers and not three, and it costs 1.5 requests/s. That is reasoning, not a measurement.
 
 Our wrong guess was that the store's tail sets the acknowledgment p99. Halving the interval took 30 ms off the median and only about 25 off the p99, and hedging took nothing. We think that the tail is seller feeds: 500 operations for one shard take over 100 ms to index, and other bulks queue behind them. Indexing after the log append would hide that, but a document that Lucene then refused would already be acknowledged, so we did not build it.
+
+That was a wrong guess too: [most of the wait was for flushes](acknowledgment-tail.md), and a hedge could make a write slower.
