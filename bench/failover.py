@@ -7,6 +7,7 @@ the coordinator and the generator take their time from all six.
 
 import argparse
 import base64
+import contextlib
 import json
 import os
 import shutil
@@ -19,8 +20,10 @@ from pathlib import Path
 
 SLUICE = Path(__file__).resolve().parent.parent / "bin" / "sluice"
 INDEX = "sluice-bench"
-SHAPE = ["--shards", "5", "--replicas", "2", "--items", "156250"]
-TRAFFIC = ["--updates", "312", "--markers", "5"]
+SHARDS = 5
+SHAPE = ["--shards", SHARDS, "--replicas", "2", "--items", "156250"]
+TRAFFIC = ["--markers", "5"]
+BUSY_LEAD_SECONDS = 5
 LOSSES = ["failed", "refused", "unavailable", "partial"]
 
 
@@ -107,6 +110,11 @@ class Cluster:
         print(f"writer {writer}, controller {controller}")
         return writer, *sorted(replicas, key=lambda node: (node == controller, node))
 
+    def move(self, node, shards, source, target):
+        move = {"index": INDEX, "from_node": source, "to_node": target}
+        commands = [{"move": move | {"shard": shard}} for shard in shards]
+        self.call(node, "/_cluster/reroute", json.dumps({"commands": commands}).encode())
+
     def pin(self):
         for node, cores in self.cores.items():
             pinning = ["taskset", "-apc", cores, str(self.members()[node]["pid"])]
@@ -156,9 +164,27 @@ def is_running(pid):
         return False
 
 
+@contextlib.contextmanager
+def busy_cores(options):
+    """Runs that many endless loops on each of the six cores."""
+    loops = [
+        subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
+        for core in range(options.first_core, options.first_core + 6)
+        for _ in range(options.busy)
+    ]
+    try:
+        yield
+    finally:
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+
+
 def inject(fault, cluster, writer, successor, other):
     if fault == "kill":
         cluster.signal(writer, signal.SIGKILL)
+    elif fault == "stop":
+        cluster.signal(writer, signal.SIGTERM)
     elif fault == "pause":
         cluster.signal(writer, signal.SIGSTOP)
         time.sleep(12)
@@ -166,9 +192,12 @@ def inject(fault, cluster, writer, successor, other):
     elif fault == "restart":
         cluster.restart(successor, signal.SIGKILL)
     elif fault == "move":
-        move = {"index": INDEX, "shard": 0, "from_node": writer, "to_node": successor}
-        body = json.dumps({"commands": [{"move": move}]})
-        cluster.call(other, "/_cluster/reroute", body.encode())
+        cluster.move(other, [0], writer, successor)
+    elif fault == "moves":
+        for _ in range(cluster.options.after // cluster.options.step - 1):
+            cluster.move(other, range(SHARDS), writer, successor)
+            writer, successor = successor, writer
+            time.sleep(cluster.options.step)
     elif fault == "merge":
         cluster.call(writer, f"/{INDEX}/_forcemerge?max_num_segments=1", b"")
     elif fault == "rolling":
@@ -215,16 +244,18 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
         "fault",
-        choices=["none", "kill", "pause", "restart", "move", "merge", "rolling"],
+        choices=["none", "kill", "stop", "pause", "restart", "move", "moves", "merge", "rolling"],
     )
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--first-core", type=int, default=0)
     parser.add_argument("--port", type=int, default=9200)
     parser.add_argument("--before", type=int, default=45, help="seconds of traffic")
     parser.add_argument("--after", type=int, default=20, help="seconds of traffic")
+    parser.add_argument("--updates", type=int, default=312, help="a second")
     parser.add_argument("--searches", type=int, default=540, help="a second, in all")
     parser.add_argument("--step", type=int, default=5, help="seconds in a printed line")
     parser.add_argument("--rest", type=int, default=0, help="seconds between restarts")
+    parser.add_argument("--busy", type=int, default=0, help="loops on each core")
     parser.add_argument("--java-opts", default="", help="for the nodes")
     parser.add_argument("--node-arg", action="append", default=[])
     options = parser.parse_args()
@@ -238,7 +269,7 @@ def main():
         traffic = cluster.command(
             cluster.all_cores,
             *("bench", "--cluster", cluster.directory, "--reuse", *TRAFFIC),
-            *("--searches", options.searches),
+            *("--updates", options.updates, "--searches", options.searches),
             *("--warm-up", "0s", "--timeline", timeline),
             *("--duration", f"{options.before + options.after}s"),
         )
@@ -251,11 +282,14 @@ def main():
                     raise SystemExit(f"bench ended early; see {log.name}")
                 time.sleep(0.05)
             print("the traffic has begun")
-            time.sleep(options.before - 1)
-            print(
-                f"{options.fault} at second {options.before}, Unix time {time.time()}"
-            )
-            inject(options.fault, cluster, writer, successor, other)
+            time.sleep(max(0, options.before - 1 - BUSY_LEAD_SECONDS))
+            with busy_cores(options):
+                time.sleep(min(options.before - 1, BUSY_LEAD_SECONDS))
+                print(
+                    f"{options.fault} at second {options.before}, Unix time {time.time()}"
+                )
+                inject(options.fault, cluster, writer, successor, other)
+                generator.wait()
         print(f"bench ended with {generator.returncode}")
         report(timeline, options.step)
     finally:

@@ -104,12 +104,14 @@ public final class Primaries implements AutoCloseable {
     }
 
     private CompletableFuture<ShardReply> handle(Envelope envelope) {
+        long arrivedNanos = System.nanoTime();
         return park(envelope)
                 .thenCompose(_ -> {
                     ShardQueue queue = active.get(envelope.shard());
+                    long parkedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
                     return queue == null
                             ? CompletableFuture.completedFuture(new ShardReply.NotHere())
-                            : queue.handle(envelope);
+                            : queue.handle(envelope.afterWaiting(parkedMillis));
                 })
                 .exceptionally(failure ->
                         new ShardReply.Unknown(Failures.unwrap(failure).toString()));

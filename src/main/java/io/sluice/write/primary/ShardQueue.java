@@ -19,7 +19,12 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a primary its requests one at a time, and takes batches with new fields through the catalog. Thread-safe. */
+/**
+ * Gives a primary its requests one at a time, and takes batches with new fields through the catalog. Thread-safe.
+ *
+ * <p>The oldest goes first, however it came. A bulk needs all its shards, so if each worked off a takeover's backlog in an order
+ * of its own, hardly a bulk would be answered before the end.
+ */
 final class ShardQueue {
     private static final Logger LOG = LoggerFactory.getLogger(ShardQueue.class);
 
@@ -60,8 +65,8 @@ final class ShardQueue {
     /** The future never fails. */
     CompletableFuture<ShardReply> handle(Envelope envelope) {
         CompletableFuture<ShardReply> reply = switch (envelope.request()) {
-            case ShardRequest.Writes writes -> write(writes, envelope.inDoubt(), Map.of(), 0);
-            case ShardRequest.Reads reads -> inTurn(reads, () -> primary.read(reads.operations()));
+            case ShardRequest.Writes writes -> write(envelope, writes, Map.of(), 0);
+            case ShardRequest.Reads reads -> inTurn(envelope, () -> primary.read(reads.operations()));
             case ShardRequest.AwaitVisible await -> primary.awaitVisible(await.seqNo(), await.publishNow());
             case ShardRequest.Refresh _ -> primary.refresh();
             case ShardRequest.Find find -> aside(finds, () -> primary.find(find));
@@ -82,14 +87,14 @@ final class ShardQueue {
     }
 
     private CompletableFuture<ShardReply> write(
-            ShardRequest.Writes writes, boolean inDoubt, Map<Integer, SluiceException> failed, int round) {
-        return inTurn(writes, () -> switch (primary.write(writes, inDoubt, failed)) {
+            Envelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed, int round) {
+        return inTurn(envelope, () -> switch (primary.write(writes, envelope.inDoubt(), failed)) {
             case PrimaryShard.Turn.Answered answered -> answered.reply();
             case PrimaryShard.Turn.NeedsMapping needed ->
                 learnMapping(needed.additions(), round).thenCompose(refused -> {
                     Map<Integer, SluiceException> all = new HashMap<>(failed);
                     all.putAll(refused);
-                    return write(writes, inDoubt, all, round + 1);
+                    return write(envelope, writes, all, round + 1);
                 });
         });
     }
@@ -107,16 +112,17 @@ final class ShardQueue {
         });
     }
 
-    private CompletableFuture<ShardReply> inTurn(ShardRequest request, Callable<CompletableFuture<ShardReply>> work) {
+    private CompletableFuture<ShardReply> inTurn(Envelope envelope, Callable<CompletableFuture<ShardReply>> work) {
         if (turns.delay().compareTo(MAX_DELAY) > 0) {
             return CompletableFuture.completedFuture(new ShardReply.Refused(
                     "the shard's primary is over " + MAX_DELAY.toSeconds() + " s behind with its requests"));
         }
-        long cost = request.costBytes();
+        long cost = envelope.request().costBytes();
         if (!queued.tryAcquire(cost))
             return CompletableFuture.completedFuture(new ShardReply.Refused(queued.refusal("the shard's queue")));
         CompletableFuture<CompletableFuture<ShardReply>> result = new CompletableFuture<>();
-        turns.submit(cost > InFlight.SMALL_REQUEST_BYTES ? pools.large() : pools.small(), () -> {
+        Executor pool = cost > InFlight.SMALL_REQUEST_BYTES ? pools.large() : pools.small();
+        turns.submit(pool, Duration.ofMillis(envelope.waitedMillis()), () -> {
             queued.release(cost);
             complete(result, work);
             primary.relieveMemory();

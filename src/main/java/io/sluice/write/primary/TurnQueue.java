@@ -1,28 +1,38 @@
 package io.sluice.write.primary;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts tasks in order, a limited number at a time. It never has more than that in any pool, and goes to the back after
+ * Starts tasks oldest first, a limited number at a time. It never has more than that in any pool, and goes to the back after
  * each, so queues that share a pool take turns however long each of them is. Its callers bound it.
  */
 final class TurnQueue {
-    private final Queue<Task> waiting = new ArrayDeque<>();
+    private final Queue<Task> waiting =
+            new PriorityQueue<>(Comparator.comparingLong(Task::bornNanos).thenComparingLong(Task::number));
+    private long submitted;
     private int freeSlots;
 
-    private record Task(Executor pool, Runnable work, long queuedNanos) {}
+    private record Task(Executor pool, Runnable work, long queuedNanos, long bornNanos, long number) {}
 
     TurnQueue(int slots) {
         freeSlots = slots;
     }
 
     void submit(Executor pool, Runnable work) {
-        Task task = new Task(pool, work, System.nanoTime());
+        submit(pool, Duration.ZERO, work);
+    }
+
+    /** For a task that has already waited this long elsewhere. */
+    void submit(Executor pool, Duration waited, Runnable work) {
+        Task task;
         synchronized (this) {
+            long now = System.nanoTime();
+            task = new Task(pool, work, now, now - waited.toNanos(), submitted++);
             if (freeSlots == 0) {
                 waiting.add(task);
                 return;

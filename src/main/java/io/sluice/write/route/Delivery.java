@@ -19,6 +19,7 @@ final class Delivery {
     private final ShardId shard;
     private final ShardRequest request;
     private final Patience patience;
+    private final long createdNanos = System.nanoTime();
     private final CompletableFuture<ShardReply> reply = new CompletableFuture<>();
 
     private @Nullable Attempt latest;
@@ -84,8 +85,13 @@ final class Delivery {
             }
             if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
                 awaitingReply = true;
+                long waitedMillis =
+                        latest == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - createdNanos);
                 latest = new Attempt(
-                        this, latest == null ? 0 : latest.number() + 1, node, new Envelope(shard, inDoubt, request));
+                        this,
+                        latest == null ? 0 : latest.number() + 1,
+                        node,
+                        new Envelope(shard, inDoubt, waitedMillis, request));
                 return latest;
             }
         }

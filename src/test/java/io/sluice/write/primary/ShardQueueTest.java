@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,8 +37,26 @@ class ShardQueueTest {
         }
     }
 
+    @Test
+    void aBacklogIsServedOldestFirst(@TempDir Path folder) throws IOException {
+        try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30)) {
+            Queue<Runnable> stalled = new ArrayDeque<>();
+            ShardQueue queue = new ShardQueue(
+                    rig.primary, rig.mappings, new ShardQueue.Pools(stalled::add, stalled::add, stalled::add));
+            var running = queue.handle(write(rig, "running"));
+            Envelope first = write(rig, "oldest").afterWaiting(40_000);
+            Envelope second = write(rig, "old").afterWaiting(20_000);
+            var fresh = queue.handle(write(rig, "fresh"));
+            var old = queue.handle(second);
+            var oldest = queue.handle(first);
+            runAll(stalled);
+            assertThat(Stream.of(running, oldest, old, fresh).flatMap(reply -> ShardRig.outcomes(reply).stream()))
+                    .containsExactly("CREATED v1 s0 t1", "CREATED v1 s1 t1", "CREATED v1 s2 t1", "CREATED v1 s3 t1");
+        }
+    }
+
     private static Envelope write(ShardRig rig, String id) {
-        return new Envelope(rig.catalog.index().shard(0), false, rig.batch(Operations.index(id, "{}")));
+        return new Envelope(rig.catalog.index().shard(0), false, 0, rig.batch(Operations.index(id, "{}")));
     }
 
     private static void runAll(Queue<Runnable> tasks) {

@@ -83,7 +83,7 @@ final class ShardRig implements AutoCloseable {
     }
 
     CompletableFuture<ShardReply> send(ShardRequest request, boolean inDoubt) {
-        return queue.handle(new Envelope(catalog.index().shard(0), inDoubt, request));
+        return queue.handle(new Envelope(catalog.index().shard(0), inDoubt, 0, request));
     }
 
     ShardRequest.Writes batch(Operation... operations) {

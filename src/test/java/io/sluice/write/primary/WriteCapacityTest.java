@@ -38,8 +38,8 @@ class WriteCapacityTest {
     void oneIndexCannotTakeAllOfTheRequestMemory() {
         try (WriteCapacity capacity = new WriteCapacity(1, 1 << 20)) {
             CompletableFuture<ShardReply> slow = new CompletableFuture<>();
-            Function<String, CompletableFuture<ShardReply>> send = index ->
-                    capacity.admit(new Envelope(new ShardId(index, 0), false, new ShardRequest.Refresh()), () -> slow);
+            Function<String, CompletableFuture<ShardReply>> send = index -> capacity.admit(
+                    new Envelope(new ShardId(index, 0), false, 0, new ShardRequest.Refresh()), () -> slow);
             for (int i = 0; i < 1000; i++) {
                 var _ = send.apply("loading");
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
+import io.sluice.common.Decoder;
 import io.sluice.common.ShardId;
 import io.sluice.common.SluiceException;
 import io.sluice.index.IndexResources;
@@ -20,6 +21,7 @@ import io.sluice.write.FakeCatalog;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.Envelope;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.io.IOException;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -165,6 +168,22 @@ class WriteRouterTest {
         promote("b");
         assertThat(write.join()).containsExactly("CREATED v1 s0 t1");
         assertThat(link.records).isEmpty();
+    }
+
+    @Test
+    void aLaterAttemptSaysHowLongTheWriteHasWaited() throws Exception {
+        List<Long> waits = new CopyOnWriteArrayList<>();
+        Transport.Handler primaries = handlers.get("a");
+        handlers.put("a", (from, request) -> {
+            new Decoder(request).list(Envelope::readFrom).forEach(envelope -> waits.add(envelope.waitedMillis()));
+            return primaries.handle(from, request);
+        });
+        assign(null);
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        Thread.sleep(200);
+        assign("a");
+        write.join();
+        assertThat(waits.getFirst()).isGreaterThanOrEqualTo(200);
     }
 
     @Test
