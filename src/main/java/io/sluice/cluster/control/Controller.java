@@ -47,6 +47,7 @@ final class Controller implements Prober.Listener {
     }
 
     private final ClusterSettings settings;
+    private final Agent agent;
     private final CatalogService catalog;
     private final Election election;
     private final ScheduledExecutorService scheduler;
@@ -78,6 +79,7 @@ final class Controller implements Prober.Listener {
             ControllerClock clock,
             ScheduledExecutorService scheduler) {
         this.settings = settings;
+        this.agent = agent;
         this.catalog = catalog;
         this.election = election;
         this.clock = clock;
@@ -121,7 +123,9 @@ final class Controller implements Prober.Listener {
      * first, and the successor may then have the order or not.
      */
     CompletableFuture<Void> order(Consumer<Planner> order) {
-        if (planner == null || outcome != null || !mayAct(election.registered()))
+        // A successor would undo the order, and so send a primary that had begun to move back again.
+        boolean hasSuccessor = agent.highestEpoch() > epoch();
+        if (planner == null || outcome != null || hasSuccessor || !mayAct(election.registered()))
             return CompletableFuture.failedFuture(notInOffice());
         order.accept(planner);
         publish(planner, clock.nowMillis());

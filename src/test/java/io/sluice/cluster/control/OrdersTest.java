@@ -62,6 +62,24 @@ class OrdersTest {
         assertThat(goal.pin()).isEqualTo(Layout.Pin.COPIES_AND_PRIMARY);
     }
 
+    @ParameterizedTest
+    @MethodSource("momentsOfAHandOver")
+    void aDrainOutlastsAHandOverThatTheOldControllerHearsOfLast(int atMillis) throws Exception {
+        beginHandOver(OLD, atMillis);
+        cluster.await(drain(true));
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @Test
+    void aControllerThatHasHeardOfItsSuccessorLeavesOrdersToIt() throws Exception {
+        beginHandOver(100);
+        CompletableFuture<Void> order = drain(true);
+        cluster.runFor(100);
+        assertThat(cluster.layoutOf(CLIENT).nodes().get(TARGET).draining()).isFalse();
+        cluster.await(order);
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isTrue();
+    }
+
     @Test
     void anOrderOutlastsAControllerKilledAsItAcknowledges() throws Exception {
         cluster.network = (from, to, _) -> !from.equals(OLD) ? 1 : to.equals(NEXT) ? 400 : 100;
@@ -105,7 +123,11 @@ class OrdersTest {
     }
 
     private void beginHandOver(int millis) {
-        cluster.network = (from, to, _) -> !from.equals(NEXT) ? 1 : to.equals(SLOW) ? 900 : 10;
+        beginHandOver(SLOW, millis);
+    }
+
+    private void beginHandOver(String slow, int millis) {
+        cluster.network = (from, to, _) -> !from.equals(NEXT) ? 1 : to.equals(slow) ? 900 : 10;
         cluster.elect(NEXT);
         cluster.runFor(millis);
     }
