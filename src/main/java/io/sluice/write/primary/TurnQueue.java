@@ -2,8 +2,10 @@ package io.sluice.write.primary;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class TurnQueue {
     private final Queue<Task> waiting =
             new PriorityQueue<>(Comparator.comparingLong(Task::bornNanos).thenComparingLong(Task::number));
+    private final SequencedSet<Task> byArrival = new LinkedHashSet<>();
     private long submitted;
     private int freeSlots;
 
@@ -35,6 +38,7 @@ final class TurnQueue {
             task = new Task(pool, work, now, now - waited.toNanos(), submitted++);
             if (freeSlots == 0) {
                 waiting.add(task);
+                byArrival.add(task);
                 return;
             }
             freeSlots--;
@@ -42,10 +46,10 @@ final class TurnQueue {
         start(task);
     }
 
-    /** How long the first in line has waited, or zero if none waits. */
+    /** The longest that a task now in line has waited here, or zero if none waits. */
     synchronized Duration delay() {
-        Task first = waiting.peek();
-        return first == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - first.queuedNanos());
+        if (byArrival.isEmpty()) return Duration.ZERO;
+        return Duration.ofNanos(System.nanoTime() - byArrival.getFirst().queuedNanos());
     }
 
     private void start(Task task) {
@@ -60,7 +64,9 @@ final class TurnQueue {
     }
 
     private synchronized @Nullable Task finish() {
-        if (waiting.isEmpty()) freeSlots++;
-        return waiting.poll();
+        Task next = waiting.poll();
+        if (next == null) freeSlots++;
+        else byArrival.remove(next);
+        return next;
     }
 }
