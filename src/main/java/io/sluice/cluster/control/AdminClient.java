@@ -115,8 +115,10 @@ final class AdminClient implements ClusterAdmin {
                         return CompletableFuture.failedFuture(failure);
                     if (attempt == ATTEMPTS
                             || (error instanceof UnreachableException unreachable && unreachable.timedOut())) {
-                        return CompletableFuture.failedFuture(
-                                error.type().equals(NO_CONTROLLER) ? error : noController(error.reason()));
+                        return CompletableFuture.failedFuture(new SluiceException(
+                                503,
+                                NO_CONTROLLER,
+                                "no controller confirmed the order, which may still take effect: " + error.reason()));
                     }
                     return CompletableFuture.runAsync(
                                     () -> {}, CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS))
