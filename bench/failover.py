@@ -113,7 +113,9 @@ class Cluster:
     def move(self, node, shards, source, target):
         move = {"index": INDEX, "from_node": source, "to_node": target}
         commands = [{"move": move | {"shard": shard}} for shard in shards]
-        self.call(node, "/_cluster/reroute", json.dumps({"commands": commands}).encode())
+        self.call(
+            node, "/_cluster/reroute", json.dumps({"commands": commands}).encode()
+        )
 
     def pin(self):
         for node, cores in self.cores.items():
@@ -168,7 +170,9 @@ def is_running(pid):
 def busy_cores(options):
     """Runs that many endless loops on each of the six cores."""
     loops = [
-        subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
+        subprocess.Popen(
+            ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]
+        )
         for core in range(options.first_core, options.first_core + 6)
         for _ in range(options.busy)
     ]
@@ -244,7 +248,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
         "fault",
-        choices=["none", "kill", "stop", "pause", "restart", "move", "moves", "merge", "rolling"],
+        choices=[
+            "none",
+            "kill",
+            "stop",
+            "pause",
+            "restart",
+            "move",
+            "moves",
+            "merge",
+            "rolling",
+        ],
     )
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--first-core", type=int, default=0)
