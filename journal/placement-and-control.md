@@ -84,4 +84,7 @@ layout replaced it. A controller killed just after acknowledging could also leav
 
 That alone is not enough, since a node can take the order after it has answered the successor. So a controller picks its epoch
 before its first probe, and a node that has heard a higher epoch confirms nothing to a lower one, as in the first phase of
-Paxos. The old controller's order then fails, and is sent to the new one. Without that rule, 11 of the 37 cases in `OrdersTest` fail.
+Paxos. The old controller's order then fails, and is sent to the new one.
+
+At first the old controller still applied an order that it could not acknowledge. A primary began to move, the successor's
+layout sent it back, and two healthy writers were sealed on the way. It now refuses orders once its own node has heard of the successor.
