@@ -36,6 +36,12 @@
 | A recorder of `/_ready` | In 7 of 18 restarts a node was ready while its copies were taking over, and the manual said that they must be started. It answered searches | The manual was wrong |
 | `check judge`, on 48 machines | Ten heads named a manifest that was not in the record. The members' records had been copied while `extract` ran, and one ended between an object and its manifest | Stop `extract` first. The whole record passes |
 | A recorder of whole-catalog searches | A copy crossed the 10 s limit between its search and the answer, and the client got a 503 while other replicas served. The last check of an answer's age had no retry | The search is [made again](search-fan-out.md#when-the-last-check-fails) |
+| A recorder that deletes indices under writes | A write that a search had already shown was answered 404. Its primary was handed over before it answered, and the retry met the deletion. No data was at stake, but P1 says that a 4xx was not applied | A write in doubt gets a 503 that says so |
+| The same | A search of a new index got a 503 at once if one of the shard's copies was on a dead node | It waits for any copy that is loading |
+| A recorder of orders | 13 of 57 acknowledged moves were lost in a change of controller. We had seen it once, for a drain, and had repeated the order in that one endpoint | [Every order waits](placement-and-control.md#orders-and-a-change-of-controller) for the live nodes |
+| The tests on two cores | The demo could not start on fewer than four cores, and a writer's failure could be thrown before it was reported | Both are fixed. The demo had been broken since small machines got their own collector, and no run on two cores had finished since |
+| Reading the code beside a real OpenSearch | About twenty wrong answers that 40,000 random requests had missed: routing keys with outer spaces, an alias swap with a wildcard, `YYYY` in a date pattern, a float on a range bucket's bound | Each has a test. A generator sends only what its author thought of |
+| A new user's trial | A failover indexed an acknowledged write again under a mapping that had since become stricter, and its value could not be found | Such a change refreshes the index first |
 | Fuzzing | Shard ids and the catalog's JSON were trusted once their checksum passed | Both are validated |
 
 ## Planted bugs

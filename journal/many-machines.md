@@ -160,3 +160,11 @@ We also tried to measure the cluster at half the searches. Eleven of the 16 gene
 
 After the coordinator's outage, the first node to register became controller with nine nodes answering, and connected to the rest while it carried its searches. Five seconds later it convicted 24 live nodes, whose probes had not come back within 3 s
 and some of which had not registered again. Their writers failed over, which cost time and nothing else. The drill with 300 idle nodes had not shown it. [The fix](placement-and-control.md#a-controllers-own-slowness) came later, and has not run on that many machines.
+
+## 15. The released code on 12 machines
+
+With the fixes above, and writes that [no longer wait for a flush](acknowledgment-tail.md), we ran the complete agenda once more at the smallest size. The steady acknowledgment p99 was 281 ms, and writes resumed 0.7 s after a kill.
+That says nothing about the 1,012 ms and 11 s at 300 nodes, since a node of 12 has a twenty-fifth of the whole-catalog work, and we had no machines left to find out.
+
+Two things showed that we did not fix. With a zone lost, the routed p99 was 1.3 to 1.5 s for nine seconds, though every search was answered. Nearly all the slow ones were on one node, which had restarted 21 s before and had now lost a replica of its group. And the held replica, which showed 105 checkpoints behind,
+showed 1 once its writer had failed over, because a new primary numbers its checkpoints afresh. It was still shown as refusing, and the manual now says that the count can be too low.
