@@ -172,7 +172,7 @@ final class WriteRequest extends DocumentRequest {
                 && (target == null || target.aliases().isEmpty())) {
             fail(new SluiceException(
                     404,
-                    "index_not_found_exception",
+                    SluiceException.INDEX_NOT_FOUND,
                     "no such index [" + index + "] and [require_alias] request flag is [true] and [" + index
                             + "] is not an alias"));
         }

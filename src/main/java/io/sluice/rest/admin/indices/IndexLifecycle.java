@@ -85,7 +85,7 @@ public final class IndexLifecycle implements IndexCreator {
     @Override
     public CompletableFuture<IndexTarget> forWriteOrCreate(String name) {
         return resolver.forWrite(name).exceptionallyCompose(failure -> {
-            if (!hasType(failure, "index_not_found_exception")) return CompletableFuture.failedFuture(failure);
+            if (!hasType(failure, SluiceException.INDEX_NOT_FOUND)) return CompletableFuture.failedFuture(failure);
             return createOnce(name)
                     .handle((_, refusal) -> refusal)
                     .thenCompose(refusal ->
