@@ -30,3 +30,13 @@ require_jdk() {
 Install one (https://adoptium.net, 'sdk install java 25-tem' or 'apt install openjdk-25-jdk'),
 and set JAVA_HOME if it lands somewhere unusual."
 }
+
+# Sets jars to the built jar of each module of a checkout.
+find_module_jars() {
+  local pom module
+  jars=()
+  for pom in "${root:?}"/*/pom.xml; do
+    module=${pom%/pom.xml}
+    jars+=("$module/target/sluice-${module##*/}.jar")
+  done
+}

@@ -1,0 +1,79 @@
+package io.sluice.blob.s3;
+
+import io.sluice.option.Arguments;
+import io.sluice.security.Security;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+
+/** The options of every command that uses the bucket, as a picocli mixin. */
+public final class S3Options {
+    @Option(
+            names = "--store-url",
+            split = ",",
+            paramLabel = "URL",
+            description = "The S3 endpoint, or every member of a store group, in order. Leave it out for Amazon S3.")
+    private List<URI> endpoints = new ArrayList<>();
+
+    @Option(names = "--bucket", description = "The bucket, which is for this cluster alone.")
+    private String bucket = S3Settings.DEFAULT_BUCKET;
+
+    @Option(names = "--region", description = "The bucket's region.")
+    private String region = S3Settings.DEFAULT_REGION;
+
+    @Option(
+            names = "--store-credentials",
+            paramLabel = "FILE",
+            description = "Sets " + StoreCredentials.ACCESS_KEY + " and " + StoreCredentials.SECRET_KEY
+                    + ", one a line. Default: those environment variables.")
+    private @Nullable Path credentialsFile;
+
+    @Option(
+            names = "--aws-credentials",
+            description = "Use the AWS SDK's usual credential sources, such as an instance role.")
+    private boolean awsCredentials;
+
+    @Option(names = "--store-ca", paramLabel = "FILE", description = "PEM certificates to trust for an https store.")
+    private @Nullable Path trustedCa;
+
+    /**
+     * Unless other credentials are given, the store is taken to be the cluster's own, whose keys and authority are in
+     * the security folder. Throws IllegalArgumentException, with a message for the user, if the options do not fit.
+     */
+    public S3Settings toSettings(String clientName, @Nullable Security security) {
+        if (awsCredentials) {
+            if (credentialsFile != null)
+                throw new Arguments.MistakeException("give --aws-credentials or --store-credentials, not both");
+            return settings(clientName, DefaultCredentialsProvider.builder().build(), trustedCa);
+        }
+        Optional<StoreCredentials> given = StoreCredentials.load(credentialsFile, System.getenv());
+        if (given.isPresent()) return settings(clientName, given.get().provider(), trustedCa);
+        if (endpoints.isEmpty()) {
+            throw new Arguments.MistakeException(
+                    "give --store-url, or for Amazon S3 --aws-credentials or --store-credentials");
+        }
+        if (security == null) return settings(clientName, StoreCredentials.PLACEHOLDER.provider(), trustedCa);
+        return settings(
+                clientName,
+                StoreCredentials.of(security).provider(),
+                trustedCa == null ? security.authorityFile() : trustedCa);
+    }
+
+    private S3Settings settings(String clientName, AwsCredentialsProvider credentials, @Nullable Path authority) {
+        return new S3Settings(
+                endpoints,
+                region,
+                bucket,
+                credentials,
+                clientName,
+                authority,
+                S3Settings.DEFAULT_MAX_CONNECTIONS,
+                S3Settings.DEFAULT_STALL_TIMEOUT);
+    }
+}

@@ -1,0 +1,135 @@
+package io.sluice.transport.tcp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.transport.UnreachableException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The called end of a connection. Everything here runs on the connection's event loop. */
+final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+    private static final long PULSE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    /** Well above the time after which a caller closes an idle connection, so that this never races with a call. */
+    private static final int ABANDONED_AFTER_SECONDS = 300;
+
+    private final String localNode;
+    private final Channel channel;
+    private final Handlers handlers;
+    private final Map<Integer, CompletableFuture<byte[]>> running = new HashMap<>();
+    private @Nullable String caller;
+    private boolean framed;
+    private long readAtNanos = System.nanoTime();
+    private long sentAtNanos = System.nanoTime();
+
+    InboundConnection(String localNode, Channel channel, Handlers handlers) {
+        this.localNode = localNode;
+        this.channel = channel;
+        this.handlers = handlers;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        context.pipeline().addFirst(new ReadTimeoutHandler(ABANDONED_AFTER_SECONDS));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        Frame frame = Frame.readFrom(bytes);
+        framed = true;
+        if (caller == null) {
+            greet(frame);
+        } else if (frame.type() == Frame.Type.REQUEST) {
+            run(caller, frame.call(), frame.label(), frame.body());
+        } else if (frame.type() == Frame.Type.CANCEL) {
+            CompletableFuture<byte[]> work = running.remove(frame.call());
+            if (work != null) work.cancel(false);
+        } else if (frame.type() == Frame.Type.PULSE) {
+            send(frame);
+        }
+    }
+
+    /**
+     * Bytes that keep coming earn a pulse, since the caller's request for one may wait behind a slow upload. A lone request does
+     * not: its reply is usually quick, and a caller that waits long asks.
+     */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        long now = System.nanoTime();
+        boolean uploading = !framed || now - readAtNanos < PULSE_EVERY_NANOS;
+        if (caller != null && uploading && now - sentAtNanos >= PULSE_EVERY_NANOS) send(Frame.of(Frame.Type.PULSE, 0));
+        framed = false;
+        readAtNanos = now;
+    }
+
+    /** A caller that does not read its replies gets no more work done. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        channel.config().setAutoRead(channel.isWritable());
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        List<CompletableFuture<byte[]>> abandoned = List.copyOf(running.values());
+        running.clear();
+        abandoned.forEach(work -> work.cancel(false));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("closing the connection from {}", channel.remoteAddress(), cause);
+        context.close();
+    }
+
+    private void send(Frame frame) {
+        sentAtNanos = System.nanoTime();
+        frame.sendOn(channel);
+    }
+
+    private void greet(Frame hello) {
+        if (hello.type() != Frame.Type.HELLO) throw new CorruptDataException("a connection must start with a greeting");
+        Decoder in = new Decoder(hello.body());
+        int version = in.count();
+        if (version != Frame.PROTOCOL_VERSION) {
+            refuse("it speaks protocol version " + Frame.PROTOCOL_VERSION + ", not " + version);
+            return;
+        }
+        String from = in.string();
+        if (!in.string().equals(localNode)) {
+            refuse("the node there is [" + localNode + "]");
+            return;
+        }
+        caller = from;
+        Frame.of(Frame.Type.REPLY, 0).sendOn(channel);
+    }
+
+    private void refuse(String reason) {
+        Frame.failure(0, new UnreachableException(reason, false)).sendOn(channel);
+        channel.close();
+    }
+
+    private void run(String from, int call, String action, byte[] request) {
+        CompletableFuture<byte[]> work = handlers.run(action, from, request);
+        running.put(call, work);
+        work.whenComplete((reply, failure) -> EventLoops.run(channel.eventLoop(), () -> {
+            if (running.remove(call) != null) send(answer(call, action, reply, failure));
+        }));
+    }
+
+    private static Frame answer(int call, String action, byte[] reply, @Nullable Throwable failure) {
+        if (failure != null) return Frame.failure(call, Handlers.explain(action, failure));
+        if (reply.length > Frame.MAX_BODY_BYTES) return Frame.failure(call, Frame.tooLarge("reply to", action, reply));
+        return new Frame(Frame.Type.REPLY, call, "", reply);
+    }
+}

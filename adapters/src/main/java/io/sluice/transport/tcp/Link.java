@@ -1,0 +1,198 @@
+package io.sluice.transport.tcp;
+
+import io.netty.channel.EventLoop;
+import io.sluice.error.SluiceException;
+import io.sluice.transport.AddressBook;
+import io.sluice.transport.UnreachableException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's calls to one peer in one lane. All its state belongs to one event loop.
+ *
+ * <p>After a partition heals, TCP can take as long as the partition lasted to try again. So a connection that falls silent is
+ * retired: new calls wait for a fresh one, which is attempted every second. Calls already sent keep waiting, since the peer
+ * may only be paused, and fail once the fresh connection shows that it is not. Silence is counted in ticks, so that a pause
+ * of this process does not count.
+ */
+final class Link {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int CONNECT_TICKS = 4;
+    /** A peer that has just started may have hundreds of handshakes before this one, and a new attempt would queue behind them. */
+    private static final int HANDSHAKE_TICKS = 36;
+
+    private static final int RETIRE_TICKS = 6;
+    private static final int RETIRED_GRACE_TICKS = 8;
+    private static final int IDLE_TICKS = 240;
+    private static final long UNREACHABLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private record Waiting(String action, byte[] request, CompletableFuture<byte[]> reply) {}
+
+    private final Wiring wiring;
+    private final AddressBook addresses;
+    private final String node;
+    private final EventLoop loop;
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    /** With the ticks for which each has stayed silent while its successor worked. */
+    private final Map<OutboundConnection, Integer> retired = new HashMap<>();
+
+    private long waitingBytes;
+    private @Nullable OutboundConnection current;
+    private boolean ticking;
+    private int idleTicks;
+    private boolean failing;
+    private long failingSinceNanos;
+    private long failedAtNanos;
+    private boolean closed;
+
+    Link(Wiring wiring, AddressBook addresses, String node) {
+        this.wiring = wiring;
+        this.addresses = addresses;
+        this.node = node;
+        this.loop = wiring.loops().next();
+    }
+
+    /** Any thread may call this. */
+    void call(String action, byte[] request, CompletableFuture<byte[]> reply) {
+        if (!EventLoops.run(loop, () -> send(action, request, reply))) reply.completeExceptionally(stopping());
+    }
+
+    /** Any thread may call this. */
+    void close() {
+        EventLoops.run(loop, () -> {
+            closed = true;
+            if (current != null) current.close("this node is stopping", false);
+            List.copyOf(retired.keySet()).forEach(old -> old.close("this node is stopping", false));
+            failWaiting(stopping());
+        });
+    }
+
+    EventLoop loop() {
+        return loop;
+    }
+
+    void onReady(OutboundConnection connection) {
+        for (Waiting call : takeWaiting()) {
+            if (!call.reply().isDone()) connection.send(call.action(), call.request(), call.reply());
+        }
+    }
+
+    void onHeard() {
+        if (!failing) return;
+        failing = false;
+        addresses.markReachable(node);
+    }
+
+    void onClosed(OutboundConnection connection, UnreachableException failure) {
+        retired.remove(connection);
+        if (!connection.equals(current)) return;
+        current = null;
+        if (failure.timedOut()) return;
+        noteFailure();
+        failWaiting(failure);
+    }
+
+    private void send(String action, byte[] request, CompletableFuture<byte[]> reply) {
+        if (closed) reply.completeExceptionally(stopping());
+        if (reply.isDone()) return;
+        idleTicks = 0;
+        OutboundConnection connection = connection();
+        if (connection.isFull() || waitingBytes >= Wiring.MAX_UNSENT_BYTES) {
+            reply.completeExceptionally(SluiceException.rejected("node [" + node + "] is not keeping up: over "
+                    + (Wiring.MAX_UNSENT_BYTES >> 20) + " MB of requests wait to be sent to it"));
+        } else if (connection.isReady()) {
+            connection.send(action, request, reply);
+        } else {
+            waiting.add(new Waiting(action, request, reply));
+            waitingBytes += weight(request);
+        }
+    }
+
+    private OutboundConnection connection() {
+        String address = Objects.requireNonNull(addresses.addressOf(node));
+        if (current != null && !current.address().equals(address)) retire(current);
+        if (current == null) current = new OutboundConnection(this, wiring, loop, node, address);
+        if (!ticking) scheduleTick();
+        return current;
+    }
+
+    /** All links tick at the same instants, so that hundreds of them wake their loop only once. */
+    private void scheduleTick() {
+        ticking = true;
+        var _ = loop.schedule(
+                this::tick, TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS), TimeUnit.NANOSECONDS);
+    }
+
+    private void tick() {
+        waiting.removeIf(call -> call.reply().isDone());
+        waitingBytes =
+                waiting.stream().mapToLong(call -> weight(call.request())).sum();
+        if (current != null) watch(current);
+        List.copyOf(retired.keySet()).forEach(this::watchRetired);
+        if (!closed && !(waiting.isEmpty() && retired.isEmpty())) connection();
+        if (current == null && retired.isEmpty()) ticking = false;
+        else scheduleTick();
+    }
+
+    private void watch(OutboundConnection connection) {
+        if (connection.isReady() && connection.isIdle() && !connection.isInDoubt()) {
+            if (++idleTicks > IDLE_TICKS) retire(connection);
+            return;
+        }
+        int silentTicks = connection.tick();
+        // Either end may have hundreds of handshakes queued, and a complaint could cost a healthy writer its shards.
+        boolean firstHandshake = wiring.tls() != null && !failing && connection.isConnected() && !connection.isReady();
+        if (silentTicks > (firstHandshake ? HANDSHAKE_TICKS : 2)) noteFailure();
+        int limit = connection.isReady() ? RETIRE_TICKS : connection.isConnected() ? HANDSHAKE_TICKS : CONNECT_TICKS;
+        if (silentTicks > limit) retire(connection);
+    }
+
+    private void watchRetired(OutboundConnection old) {
+        if (!retired.containsKey(old)) return;
+        boolean outlived = old.tick() > RETIRE_TICKS && current != null && current.isReady();
+        int ticks = outlived ? retired.get(old) + 1 : 0;
+        retired.put(old, ticks);
+        if (old.isIdle() || ticks > RETIRED_GRACE_TICKS) old.close("the connection fell silent", true);
+    }
+
+    private void retire(OutboundConnection connection) {
+        current = null;
+        if (connection.isIdle()) connection.close("the connection is no longer used", true);
+        else retired.put(connection, 0);
+    }
+
+    private void noteFailure() {
+        long now = System.nanoTime();
+        if (!failing || now - failedAtNanos > UNREACHABLE_AFTER_NANOS) failingSinceNanos = now;
+        failing = true;
+        failedAtNanos = now;
+        if (now - failingSinceNanos >= UNREACHABLE_AFTER_NANOS) addresses.markUnreachable(node);
+    }
+
+    private void failWaiting(UnreachableException failure) {
+        takeWaiting().forEach(call -> call.reply().completeExceptionally(failure));
+    }
+
+    private List<Waiting> takeWaiting() {
+        List<Waiting> taken = List.copyOf(waiting);
+        waiting.clear();
+        waitingBytes = 0;
+        return taken;
+    }
+
+    /** Even an empty request holds a future and a timer. */
+    private static long weight(byte[] request) {
+        return request.length + 256L;
+    }
+
+    private static UnreachableException stopping() {
+        return new UnreachableException("this node is stopping", false);
+    }
+}

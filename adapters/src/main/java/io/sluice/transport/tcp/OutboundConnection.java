@@ -1,0 +1,174 @@
+package io.sluice.transport.tcp;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.sluice.binary.Encoder;
+import io.sluice.transport.HostAndPort;
+import io.sluice.transport.UnreachableException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calling end of a connection. Everything here runs on its link's event loop. */
+final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    private final Link link;
+    private final Wiring wiring;
+    private final String node;
+    private final String address;
+    private final Channel channel;
+    private final Map<Integer, CompletableFuture<byte[]>> awaited = new HashMap<>();
+    private int lastCall;
+    private int silentTicks;
+    private boolean connected;
+    private boolean ready;
+    private boolean unanswered;
+    private boolean closed;
+
+    OutboundConnection(Link link, Wiring wiring, EventLoop loop, String node, String address) {
+        this.link = link;
+        this.wiring = wiring;
+        this.node = node;
+        this.address = address;
+        ChannelFuture connecting = new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .handler(new ChannelInboundHandlerAdapter())
+                .connect(HostAndPort.parse(address).unresolved(), sourceAddress(wiring));
+        this.channel = connecting.channel();
+        // In a later turn of the loop, so that even an immediate failure finds the link holding this connection.
+        connecting.addListener(_ -> loop.execute(() -> {
+            if (connecting.isSuccess()) greet();
+            else close(String.valueOf(connecting.cause().getMessage()), false);
+        }));
+    }
+
+    String address() {
+        return address;
+    }
+
+    boolean isConnected() {
+        return connected;
+    }
+
+    boolean isReady() {
+        return ready;
+    }
+
+    boolean isFull() {
+        return channel.isActive() && !channel.isWritable();
+    }
+
+    boolean isIdle() {
+        return awaited.isEmpty();
+    }
+
+    /** Whether it has been silent since the last request, even if that call has since given up. */
+    boolean isInDoubt() {
+        return unanswered;
+    }
+
+    /** Counts one more tick without a sign of life, asks for one, and returns the count. */
+    int tick() {
+        if (++silentTicks > 1 && ready) Frame.of(Frame.Type.PULSE, 0).sendOn(channel);
+        return silentTicks;
+    }
+
+    void send(String action, byte[] request, CompletableFuture<byte[]> reply) {
+        int call = ++lastCall;
+        awaited.put(call, reply);
+        unanswered = true;
+        reply.whenComplete((_, failure) -> {
+            if (failure != null) EventLoops.run(channel.eventLoop(), () -> cancel(call));
+        });
+        new Frame(Frame.Type.REQUEST, call, action, request).sendOn(channel);
+    }
+
+    void close(String reason, boolean timedOut) {
+        if (closed) return;
+        closed = true;
+        ready = false;
+        channel.close();
+        var failure = new UnreachableException("no answer from [" + node + "] at " + address + ": " + reason, timedOut);
+        List<CompletableFuture<byte[]>> lost = List.copyOf(awaited.values());
+        awaited.clear();
+        link.onClosed(this, failure);
+        lost.forEach(reply -> reply.completeExceptionally(failure));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        Frame frame = Frame.readFrom(bytes);
+        if (closed || frame.type() == Frame.Type.PULSE) return;
+        if (ready) {
+            complete(frame);
+        } else if (frame.type() == Frame.Type.REPLY) {
+            ready = true;
+            link.onReady(this);
+        } else {
+            close(frame.asFailure().reason(), false);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!ready) return;
+        silentTicks = 0;
+        unanswered = false;
+        link.onHeard();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close("the connection closed", false);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        close(String.valueOf(cause.getMessage()), false);
+    }
+
+    private static @Nullable InetSocketAddress sourceAddress(Wiring wiring) {
+        return wiring.bindAddress().isAnyLocalAddress() ? null : new InetSocketAddress(wiring.bindAddress(), 0);
+    }
+
+    private void greet() {
+        if (!channel.isActive()) {
+            close("the connection closed", false);
+            return;
+        }
+        connected = true;
+        channel.writeAndFlush(channel.alloc()
+                .ioBuffer(Frame.PREAMBLE_BYTES)
+                .writeInt(Frame.MAGIC)
+                .writeByte(wiring.lane().ordinal()));
+        wiring.install(channel, true, this);
+        Encoder hello = new Encoder()
+                .number(Frame.PROTOCOL_VERSION)
+                .string(wiring.localNode())
+                .string(node);
+        new Frame(Frame.Type.HELLO, 0, "", hello.toBytes()).sendOn(channel);
+    }
+
+    private void complete(Frame answer) {
+        CompletableFuture<byte[]> reply = awaited.remove(answer.call());
+        if (reply == null) return;
+        if (answer.type() == Frame.Type.REPLY) reply.complete(answer.body());
+        else reply.completeExceptionally(answer.asFailure());
+    }
+
+    private void cancel(int call) {
+        if (awaited.remove(call) != null) Frame.of(Frame.Type.CANCEL, call).sendOn(channel);
+    }
+}

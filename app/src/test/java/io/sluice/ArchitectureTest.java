@@ -1,0 +1,122 @@
+package io.sluice;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** Which package may use which. docs/architecture.md says why. */
+final class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("-tests.jar"))
+            .importPackages("io.sluice");
+
+    /** The small packages that every other may use. */
+    private static final String BASICS = "binary capacity error http id json option source";
+
+    /** {@code node} and {@code cli} put the others together. */
+    private static final Map<String, String> MAY_USE = Map.ofEntries(
+            entry("runtime", ""),
+            entry("security", ""),
+            entry("metrics", "blob catalog cluster format replication"),
+            entry("shard", ""),
+            entry("transport", "security"),
+            entry("blob", "runtime security"),
+            entry("format", "blob shard"),
+            entry("catalog", "blob format runtime shard transport"),
+            entry("cluster", "catalog transport"),
+            entry("control", "catalog cluster coordinator security transport"),
+            entry("coordinator", "cluster security transport"),
+            entry("replication", "blob cluster format runtime shard transport"),
+            entry("index", "shard"),
+            entry("mapping", "catalog index"),
+            entry("query", "mapping"),
+            entry("write", "catalog cluster index mapping query shard transport"),
+            entry("search", "catalog cluster index mapping query runtime shard transport write"),
+            entry("rest", "catalog cluster index mapping metrics query runtime search security shard transport write"),
+            entry("warmup", "catalog cluster index mapping rest search security shard transport write"),
+            entry("teststore", "blob security"),
+            entry("launch", "security"),
+            entry("client", "launch security"),
+            entry("tool", "client blob catalog format launch security shard"),
+            entry("bench", "blob client launch security write"),
+            // The checker must not share a mistake with what it checks.
+            entry("check", "launch security"));
+
+    @Test
+    void packagesUseOnlyWhatTheyMay() {
+        SortedSet<String> forbidden = new TreeSet<>();
+        for (JavaClass origin : CLASSES) {
+            String from = topPackage(origin);
+            if (from.equals("node") || from.equals("cli")) continue;
+            if (!List.of(BASICS.split(" ")).contains(from)) assertThat(MAY_USE).containsKey(from);
+            List<String> allowed = List.of((from + " " + BASICS + " " + MAY_USE.getOrDefault(from, "")).split(" "));
+            origin.getDirectDependenciesFromSelf().stream()
+                    .map(dependency -> dependency.getTargetClass().getBaseComponentType())
+                    .filter(target ->
+                            target.getName().startsWith("io.sluice.") && !allowed.contains(topPackage(target)))
+                    .forEach(target -> forbidden.add(origin.getName() + " uses " + target.getName()));
+        }
+        assertThat(forbidden).isEmpty();
+    }
+
+    @Test
+    void packagesHaveNoCycles() {
+        for (String parent : List.of("", "cluster.", "index.", "replication.", "write.", "rest.admin."))
+            slices().matching("io.sluice." + parent + "(*)..")
+                    .should()
+                    .beFreeOfCycles()
+                    .check(CLASSES);
+        for (String top : List.of("io.sluice.index", "io.sluice.mapping"))
+            noClasses()
+                    .that()
+                    .resideInAPackage(top + ".*")
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(top)
+                    .check(CLASSES);
+    }
+
+    @Test
+    void replicationKnowsNeitherLuceneNorSockets() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..replication..", "io.sluice.format", "io.sluice.shard", "io.sluice.blob")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "org.apache.lucene..", "io.vertx..", "io.netty..", "software.amazon..", "java.net..")
+                .check(CLASSES);
+    }
+
+    /** Otherwise a simulation could not replay from its seed. */
+    @Test
+    void replicationTakesTimeAndThreadsFromItsFibers() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..replication..", "io.sluice.blob")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class)
+                .check(CLASSES);
+    }
+
+    private static String topPackage(JavaClass type) {
+        return type.getPackageName().split("\\.", -1)[2];
+    }
+}

@@ -1,0 +1,140 @@
+package io.sluice.format;
+
+import static io.sluice.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.TestSettings;
+import io.sluice.launch.Script;
+import io.sluice.launch.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * A bucket of release 0.1.0 must open in every later one. To keep one for a new release:
+ * {@code mvn -Dquick test -Dtest=KeptBucketIT#write -Dkept.bucket=core/src/test/resources/kept-buckets/VERSION.zip}.
+ */
+class KeptBucketIT {
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster("--nodes=1");
+
+    /** It ends in a crash in the second term, with writes that only the log holds. */
+    @Test
+    @EnabledIfSystemProperty(named = "kept.bucket", matches = ".+")
+    void write() throws IOException {
+        cluster.createIndex("items-1", """
+            {"settings": {"number_of_shards": 2, "number_of_replicas": 0, "refresh_interval": "-1"}, "aliases": {"items": {}},
+             "mappings": {"dynamic": "strict", "properties": {"title": {"type": "text", "analyzer": "english"},
+               "seller": {"type": "keyword"}, "price": {"type": "long"}, %s}}}""".formatted(KeptTypes.mappings()));
+        bulk(true, IntStream.range(0, 100).mapToObj(id -> index(id, id)));
+        cluster.kill("node-1");
+        cluster.start("node-1");
+        bulk(true, IntStream.range(0, 10).mapToObj(KeptBucketIT::delete));
+        bulk(true, Stream.of(index(10, 1_000, KeptTypes.values())));
+        bulk(false, Stream.of(index(11, 2_000, KeptTypes.values()), delete(12)));
+        for (int id = 100; id < 110; id++) bulk(false, Stream.of(index(id, id)));
+        assertThat(cluster.get("/items/_count").ok().path("count").asInt())
+                .as("the last writes are not published")
+                .isEqualTo(90);
+        cluster.kill("node-1");
+        try (S3BlobStore store = store()) {
+            KeptBucket.download(store).save(Path.of(System.getProperty("kept.bucket")));
+        }
+    }
+
+    @Test
+    void opensWithItsMappingsAliasesDeletesAndLog() throws IOException {
+        replaceBucket(KeptBucket.load());
+        cluster.start("node-1");
+        cluster.awaitGreen();
+
+        JsonNode found = cluster.call("POST", "/items/_search", """
+            {"query": {"match": {"title": "run shoe"}}, "sort": [{"price": "desc"}], "size": 3,
+             "aggs": {"sellers": {"terms": {"field": "seller"}}}}""").ok();
+        assertThat(found.at("/hits/total/value").asInt()).isEqualTo(99);
+        assertThat(found.at("/hits/hits").findValuesAsText("_id")).containsExactly("11", "10", "109");
+        assertThat(found.at("/aggregations/sellers/buckets").findValuesAsText("doc_count"))
+                .containsExactly("34", "33", "32");
+        for (String query : KeptTypes.queries()) {
+            JsonNode hits = cluster.call("POST", "/items/_search", "{\"query\": " + query + "}")
+                    .ok()
+                    .at("/hits/hits");
+            assertThat(hits.findValuesAsText("_id")).as(query).containsExactlyInAnyOrder("10", "11");
+            assertThat(hits.findValuesAsText("story")).containsOnly(KeptTypes.STORY);
+        }
+        assertThat(cluster.get("/items/_doc/12?routing=s0").status()).isEqualTo(404);
+        assertThat(cluster.get("/items/_doc/11?routing=s2")
+                        .ok()
+                        .path("_version")
+                        .asInt())
+                .isEqualTo(2);
+        assertThat(cluster.call("PUT", "/items/_doc/x", "{\"colour\": 1}").body())
+                .contains("strict_dynamic_mapping");
+        assertThat(cluster.call("PUT", "/items/_doc/x?refresh=true", "{}")
+                        .ok()
+                        .path("_primary_term")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(Script.run("verify", "--cluster", cluster.directory().toString())
+                        .succeeded()
+                        .output())
+                .contains("2 shards", "No damage");
+    }
+
+    @Test
+    void aNewerFormatIsRefusedAndLeftAlone() throws Exception {
+        KeptBucket newer = KeptBucket.load();
+        newer.objects().get(Keys.CATALOG)[3]++;
+        replaceBucket(newer);
+        var node = cluster.launcher().launch("node-1");
+        eventually(() -> assertThat(node.logTail(3)).contains("has format version 2", "upgrade this node"));
+        eventually(() -> assertThat(node.process()).isEmpty());
+        try (S3BlobStore store = store()) {
+            assertThat(KeptBucket.download(store)).usingRecursiveComparison().isEqualTo(newer);
+        }
+    }
+
+    private void replaceBucket(KeptBucket bucket) {
+        cluster.kill("node-1");
+        cluster.wipe("node-1");
+        try (S3BlobStore store = store()) {
+            bucket.upload(store);
+        }
+    }
+
+    private S3BlobStore store() {
+        return new S3BlobStore(TestSettings.unsecured(List.of(URI.create(cluster.url("store"))), "test"));
+    }
+
+    private void bulk(boolean refresh, Stream<String> actions) {
+        assertThat(cluster.call("POST", "/items/_bulk?refresh=" + refresh, actions.collect(Collectors.joining()))
+                        .ok()
+                        .path("errors")
+                        .asBoolean())
+                .isFalse();
+    }
+
+    private static String index(int id, int price) {
+        return index(id, price, "");
+    }
+
+    private static String index(int id, int price, String moreFields) {
+        return """
+            {"index": {"_id": "%d", "routing": "s%d"}}
+            {"title": "Running shoes, größe %d", "seller": "s%d", "price": %d%s}
+            """.formatted(id, id % 3, id, id % 3, price, moreFields);
+    }
+
+    private static String delete(int id) {
+        return "{\"delete\": {\"_id\": \"%d\", \"routing\": \"s%d\"}}\n".formatted(id, id % 3);
+    }
+}

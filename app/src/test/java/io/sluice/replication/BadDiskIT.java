@@ -1,0 +1,92 @@
+package io.sluice.replication;
+
+import static io.sluice.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.launch.TestCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A node's disk is only a cache: what is good in it is reused, and what is bad costs nothing but time. */
+final class BadDiskIT {
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster();
+
+    @Test
+    void aRestartFetchesOnlyWhatIsDamagedOrMissing() throws IOException {
+        Shop shop = new Shop(cluster, 2);
+        String primary = shop.primary();
+        String replica = shop.replicas().getFirst();
+        // A periodic refresh in the middle of a bulk would split its segment.
+        shop.setRefreshInterval("1h");
+        for (int i = 0; i < 4; i++) shop.writeMegabytes(primary, 9, "true");
+        shop.setRefreshInterval("1s");
+
+        cluster.kill(replica);
+        List<Path> segments = largeFiles(replica);
+        assertThat(segments).hasSize(4);
+        long before = fetched(replica);
+        long damaged = Files.size(segments.get(0)) + Files.size(segments.get(1)) + Files.size(segments.get(2));
+        try (FileChannel corrupt = FileChannel.open(segments.get(0), StandardOpenOption.WRITE);
+                FileChannel truncated = FileChannel.open(segments.get(1), StandardOpenOption.WRITE)) {
+            corrupt.write(ByteBuffer.allocate(64), 1_000_000);
+            truncated.truncate(1_000_000);
+        }
+        Files.delete(segments.get(2));
+        shop.write(primary, "false");
+        cluster.start(replica);
+
+        shop.awaitCompleteOn(List.of(replica));
+        assertThat(fetched(replica) - before).isBetween(damaged - 1_000_000, damaged + 1_000_000);
+    }
+
+    @Test
+    void aFullDiskTakesItsCopyOutOfServiceAndLosesNothing() throws Exception {
+        Shop shop = new Shop(cluster, 2);
+        String full = shop.primary();
+        List<String> others = shop.replicas();
+        shop.write(full, "true");
+
+        limitFileSize(full, "2000000");
+        shop.writeMegabytes(others.getFirst(), 9, "false");
+        shop.awaitCompleteOn(others);
+        eventually(() -> assertThat(shop.search(full).status()).isEqualTo(503));
+        assertThat(cluster.get("/_cluster/health").ok().path("status").asText()).isNotEqualTo("green");
+        shop.write(full, "true");
+        others.forEach(shop::assertCompleteOn);
+
+        limitFileSize(full, "unlimited");
+        shop.awaitCompleteOn(cluster.nodeNames());
+    }
+
+    /** Writes past the limit fail as they do on a full disk, and this needs no privileges. */
+    private void limitFileSize(String node, String bytes) throws Exception {
+        String pid = String.valueOf(cluster.launcher().member(node).pid());
+        assertThat(new ProcessBuilder("prlimit", "--pid", pid, "--fsize=" + bytes + ":")
+                        .inheritIO()
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    private List<Path> largeFiles(String node) throws IOException {
+        try (Stream<Path> files =
+                Files.walk(Path.of(cluster.launcher().member(node).dataDir(), "shards"))) {
+            return files.filter(file -> file.toFile().length() > 5_000_000)
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private long fetched(String node) {
+        return cluster.storeStats().path("clients").path(node).path("bytesOut").asLong();
+    }
+}

@@ -1,0 +1,302 @@
+package io.sluice.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.launch.TestCluster;
+import io.sluice.security.Role;
+import io.sluice.security.Security;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.ClientTlsStrategyBuilder;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.message.BasicHeader;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.opensearch.client.json.jackson.JacksonJsonpMapper;
+import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch._helpers.bulk.BulkIngester;
+import org.opensearch.client.opensearch._types.FieldValue;
+import org.opensearch.client.opensearch._types.HealthStatus;
+import org.opensearch.client.opensearch._types.OpenSearchException;
+import org.opensearch.client.opensearch._types.Refresh;
+import org.opensearch.client.opensearch._types.Result;
+import org.opensearch.client.opensearch._types.SortOrder;
+import org.opensearch.client.opensearch.core.SearchResponse;
+import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.opensearch.indices.stats.IndicesStatsMetric;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
+
+/** OpenSearch's own clients, and users with each role, against a cluster with TLS and passwords everywhere. */
+class OfficialClientsIT {
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.secured("--nodes=2");
+
+    private static final String INDEX = "java-items";
+    private static final List<Item> ITEMS = IntStream.range(0, 250)
+            .mapToObj(n -> new Item(
+                    "sku/" + n + " é", n % 2 == 1 ? "red wool scarf" : "blue cotton shirt", "brand-" + n % 5, n))
+            .toList();
+
+    private static Security security;
+    private static HttpClient https;
+    private static OpenSearchClient client;
+
+    public record Item(String sku, String title, String brand, int price) {}
+
+    @BeforeAll
+    static void connectAndLoad() throws IOException {
+        security = CLUSTER.security();
+        https = HttpClient.newBuilder().sslContext(security.clientContext()).build();
+        HttpHost[] hosts =
+                urls().stream().map(url -> HttpHost.create(URI.create(url))).toArray(HttpHost[]::new);
+        var connections = PoolingAsyncClientConnectionManagerBuilder.create()
+                .setTlsStrategy(ClientTlsStrategyBuilder.create()
+                        .setSslContext(security.clientContext())
+                        .buildAsync())
+                .build();
+        client = new OpenSearchClient(ApacheHttpClient5TransportBuilder.builder(hosts)
+                .setMapper(new JacksonJsonpMapper())
+                .setDefaultHeaders(new Header[] {new BasicHeader("Authorization", security.authorization("admin"))})
+                .setHttpClientConfigCallback(http -> http.setConnectionManager(connections))
+                .setCompressionEnabled(true)
+                .setChunkedEnabled(true)
+                .build());
+        var created = client.indices()
+                .create(index -> index.index(INDEX)
+                        .settings(settings -> settings.numberOfShards(3).numberOfReplicas(1))
+                        .mappings(mappings -> mappings.properties("brand", type -> type.keyword(same -> same))
+                                .properties("price", type -> type.integer(same -> same))));
+        assertThat(created.shardsAcknowledged()).isTrue();
+        try (BulkIngester<Void> ingester =
+                BulkIngester.of(options -> options.client(client).maxOperations(60))) {
+            ITEMS.forEach(item -> ingester.add(operation ->
+                    operation.index(put -> put.index(INDEX).id(item.sku()).document(item))));
+        }
+        client.indices().refresh(refresh -> refresh.index(INDEX));
+    }
+
+    @AfterAll
+    static void disconnect() throws IOException {
+        if (client != null) client._transport().close();
+    }
+
+    @Test
+    void javaSearchesSortsAndAggregates() throws IOException {
+        SearchResponse<Item> found = client.search(
+                search -> search.index(INDEX)
+                        .size(2)
+                        .query(query ->
+                                query.match(match -> match.field("title").query(FieldValue.of("scarf"))))
+                        .sort(sort -> sort.field(field -> field.field("price").order(SortOrder.Desc)))
+                        .aggregations(
+                                "brands",
+                                facet -> facet.terms(terms -> terms.field("brand"))
+                                        .aggregations("top", top -> top.max(max -> max.field("price")))),
+                Item.class);
+        assertThat(found.hits().total().value()).isEqualTo(125);
+        assertThat(found.hits().hits()).extracting(Hit::source).containsExactly(ITEMS.get(249), ITEMS.get(247));
+        assertThat(found.aggregations().get("brands").sterms().buckets().array())
+                .extracting(bucket -> bucket.key() + " " + bucket.docCount() + " "
+                        + bucket.aggregations().get("top").max().value())
+                .containsExactly(
+                        "brand-0 25 245.0",
+                        "brand-1 25 241.0",
+                        "brand-2 25 247.0",
+                        "brand-3 25 243.0",
+                        "brand-4 25 249.0");
+        assertThat(client.count(count -> count.index(INDEX)).count()).isEqualTo(250);
+    }
+
+    @Test
+    void javaScrollsThroughEveryItemOnce() throws IOException {
+        SearchResponse<Item> first =
+                client.search(search -> search.index(INDEX).size(40).scroll(keep -> keep.time("1m")), Item.class);
+        List<Item> seen = new ArrayList<>();
+        List<Hit<Item>> page = first.hits().hits();
+        while (!page.isEmpty()) {
+            page.forEach(hit -> seen.add(hit.source()));
+            page = client.scroll(next -> next.scrollId(first.scrollId()).scroll(keep -> keep.time("1m")), Item.class)
+                    .hits()
+                    .hits();
+        }
+        assertThat(seen).containsExactlyInAnyOrderElementsOf(ITEMS);
+        assertThat(client.clearScroll(clear -> clear.scrollId(first.scrollId())).succeeded())
+                .isTrue();
+    }
+
+    @Test
+    void javaWritesReadsAndDeletesOneDocument() throws IOException {
+        Item item = ITEMS.getFirst();
+        assertThat(client.index(put -> put.index("java-auto")
+                                .id(item.sku())
+                                .document(item)
+                                .refresh(Refresh.WaitFor))
+                        .result())
+                .isEqualTo(Result.Created);
+        client.<Item, Map<String, Integer>>update(
+                update -> update.index("java-auto").id(item.sku()).doc(Map.of("price", 9)), Item.class);
+        assertThat(client.get(get -> get.index("java-auto").id(item.sku()), Item.class)
+                        .source()
+                        .price())
+                .isEqualTo(9);
+        assertThat(client.mget(get -> get.index("java-auto").ids(item.sku(), "absent"), Item.class)
+                        .docs())
+                .extracting(doc -> doc.result().found())
+                .containsExactly(true, false);
+        assertThat(client.delete(delete -> delete.index("java-auto").id(item.sku()))
+                        .result())
+                .isEqualTo(Result.Deleted);
+        assertThat(client.indices().delete(delete -> delete.index("java-auto")).acknowledged())
+                .isTrue();
+        assertThatThrownBy(() -> client.count(count -> count.index("java-auto")))
+                .isInstanceOfSatisfying(
+                        OpenSearchException.class,
+                        e -> assertThat(e.error().type()).isEqualTo("index_not_found_exception"));
+    }
+
+    @Test
+    void javaReadsTheClustersState() throws IOException {
+        assertThat(client.info().version().distribution()).isEqualTo("opensearch");
+        assertThat(client.cluster()
+                        .health(health -> health.index(INDEX).waitForStatus(HealthStatus.Green))
+                        .activeShards())
+                .isEqualTo(6);
+        client.indices()
+                .updateAliases(aliases -> aliases.actions(action ->
+                        action.add(add -> add.index(INDEX).alias("live").isWriteIndex(true))));
+        var index = client.indices().get(get -> get.index("live")).get(INDEX);
+        assertThat(index.aliases().get("live").isWriteIndex()).isTrue();
+        assertThat(index.mappings().properties().get("price").isInteger()).isTrue();
+        assertThat(index.settings().index().numberOfShards()).isEqualTo(3);
+        assertThat(client.cat().shards(shards -> shards.index(INDEX)).valueBody())
+                .hasSize(6);
+        assertThat(client.cat()
+                        .indices(indices -> indices.index(INDEX))
+                        .valueBody()
+                        .getFirst()
+                        .docsCount())
+                .isEqualTo("250");
+        assertThat(client.nodes().info().nodes()).containsOnlyKeys("node-1", "node-2");
+        assertThat(client.nodes().stats().nodes().get("node-1").jvm().mem().heapUsedInBytes())
+                .isPositive();
+        assertThat(client.indices()
+                        .stats(stats -> stats.index(INDEX).metric(IndicesStatsMetric.Docs, IndicesStatsMetric.Store))
+                        .all()
+                        .primaries()
+                        .docs()
+                        .count())
+                .isEqualTo(250);
+    }
+
+    @Test
+    void javaScriptPassesItsOwnTests() throws Exception {
+        Path folder = Path.of("app/src/test/js");
+        assertThat(folder.resolve("node_modules"))
+                .as("run `npm ci` in %s", folder)
+                .exists();
+        ProcessBuilder npm =
+                new ProcessBuilder("npm", "test").directory(folder.toFile()).redirectErrorStream(true);
+        npm.environment()
+                .putAll(Map.of(
+                        "SLUICE_URLS",
+                        String.join(",", urls()),
+                        "SLUICE_CA",
+                        security.authorityFile().toString(),
+                        "SLUICE_PASSWORD",
+                        security.password("admin")));
+        Process process = npm.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+    }
+
+    /** Each call has an unknown parameter, so a user who is let in gets a 400 for that and nothing changes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            READ; GET; / /_metrics /i /i/_mapping /i/_settings /i/_analyze /_alias /_stats /_cluster/health
+            READ; GET; /_nodes /_nodes/stats /_nodes/n/_drain /_cat/shards /_cat/segment_replication /_cat/indices
+            READ; GET; /_cat/count /_cat/aliases /_cat/nodes /_cat/health /i/_doc/1 /i/_source/1
+            READ; GET; /_cluster/status /_status /_status/status.js /_status/status.css
+            READ; HEAD; /i /i/_doc/1 /_alias/a
+            READ; POST; /_mget /i/_search /i/_count /_msearch /_search/scroll /i/_search/point_in_time
+            READ; DELETE; /_search/scroll /_search/point_in_time
+            WRITE; POST; /_bulk /i/_doc /i/_create/1 /i/_update/1 /i/_delete_by_query /i/_refresh /i/_flush
+            WRITE; PUT; /i/_doc/1
+            WRITE; DELETE; /i/_doc/1
+            ADMIN; PUT; /i /i/_mapping /i/_settings /i/_alias/a
+            ADMIN; POST; /_aliases /i/_close /i/_open /i/_forcemerge /_cluster/reroute /_nodes/n/_drain
+            ADMIN; DELETE; /i /i/_alias/a /_nodes/n/_drain
+            """)
+    void everyEndpointRefusesALesserRole(Role needed, String method, String paths) throws Exception {
+        for (String path : paths.split(" ", -1)) {
+            assertThat(call(method, path + "?probe", null).statusCode())
+                    .as(path)
+                    .isEqualTo(401);
+            for (Role role : Role.values()) {
+                HttpResponse<String> answer = call(method, path + "?probe", role);
+                assertThat(answer.statusCode()).as("%s as %s", path, role).isEqualTo(role.includes(needed) ? 400 : 403);
+                if (!method.equals("HEAD"))
+                    assertThat(answer.body()).contains(role.includes(needed) ? "[probe]" : "security_exception");
+            }
+        }
+    }
+
+    @Test
+    void onlyReadinessIsOpenAndNothingSpeaksPlainHttp() throws Exception {
+        assertThat(call("GET", "/_ready", null).statusCode()).isEqualTo(200);
+        for (String url : List.of(CLUSTER.url(), CLUSTER.url("store"))) {
+            HttpRequest plain = HttpRequest.newBuilder(URI.create(url.replace("https", "http")))
+                    .build();
+            assertThatThrownBy(() -> https.send(plain, HttpResponse.BodyHandlers.discarding()))
+                    .isInstanceOf(IOException.class);
+        }
+        HttpRequest storeAdmin = HttpRequest.newBuilder(URI.create(CLUSTER.url("store") + "/_admin/stats"))
+                .build();
+        assertThat(https.send(storeAdmin, HttpResponse.BodyHandlers.discarding())
+                        .statusCode())
+                .isIn(401, 403);
+    }
+
+    @Test
+    void noSecretIsInALogOrACommandLine() throws IOException {
+        for (var member : CLUSTER.launcher().members()) {
+            String exposed = Files.readString(Path.of(member.log()))
+                    + member.process().orElseThrow().info().commandLine().orElseThrow();
+            assertThat(exposed)
+                    .doesNotContain(
+                            security.password("admin"),
+                            security.authorization("admin"),
+                            security.storeSecretKey(),
+                            "PRIVATE KEY");
+        }
+    }
+
+    private static List<String> urls() {
+        return CLUSTER.nodeNames().stream().map(CLUSTER::url).toList();
+    }
+
+    private static HttpResponse<String> call(String method, String path, @Nullable Role user) throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(CLUSTER.url() + path))
+                .method(method, HttpRequest.BodyPublishers.noBody());
+        if (user != null) request.header("Authorization", security.authorization(user.toString()));
+        return https.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+}

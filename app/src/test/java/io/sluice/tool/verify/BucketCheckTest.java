@@ -1,0 +1,113 @@
+package io.sluice.tool.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.TestSettings;
+import io.sluice.format.Head;
+import io.sluice.format.KeptBucket;
+import io.sluice.format.Keys;
+import io.sluice.format.StoredFile;
+import io.sluice.teststore.StoreServer;
+import io.sluice.teststore.TestStore;
+import io.sluice.tool.Progress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test damages the kept bucket in one way. */
+class BucketCheckTest {
+    private static StoreServer server;
+    private static S3BlobStore store;
+
+    private KeptBucket bucket;
+    private Head head;
+    private StoredFile file;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws Exception {
+        server = StoreServer.start(TestStore.localSettings(directory));
+        store = new S3BlobStore(TestSettings.unsecured(List.of(server.url()), "test"));
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        store.close();
+        server.close();
+    }
+
+    @BeforeEach
+    void load() throws IOException {
+        bucket = KeptBucket.load();
+        head = bucket.liveHead();
+        file = bucket.manifests().getFirst().files().getFirst();
+    }
+
+    @Test
+    void aStrayObjectIsListedButIsNoDamage() throws Exception {
+        bucket.objects().put("notes.txt", new byte[1]);
+        BucketCheck.Report report = check();
+        assertThat(report.findings().damage).isEmpty();
+        assertThat(report.unreferenced()).contains("notes.txt");
+        report.unreferenced().forEach(bucket.objects()::remove);
+        assertThat(check().findings().damage)
+                .as("without the unreferenced objects")
+                .isEmpty();
+    }
+
+    @Test
+    void findsOneFlippedBitInAFile() throws Exception {
+        bucket.objects().get(file.key())[(int) file.offset() + 5] ^= 1;
+        assertDamage(file.file().name() + " fails its checksum");
+    }
+
+    @Test
+    void findsAShortObject() throws Exception {
+        bucket.objects().compute(file.key(), (_, bytes) -> Arrays.copyOf(bytes, (int) file.offset() + 1));
+        assertDamage(file.key() + " cannot be read");
+    }
+
+    @Test
+    void findsEachMissingOrSpoiltObject() throws Exception {
+        Head.Entry entry = head.entries().getFirst();
+        for (String key : List.of(
+                Keys.CATALOG,
+                Keys.owner(entry.shard()),
+                Keys.head(head.writer()),
+                entry.checkpoint().slice().key(),
+                file.key(),
+                Keys.log(head.writer(), head.logStart()))) {
+            byte[] whole = bucket.objects().remove(key);
+            assertDamage(key + " is missing");
+            bucket.objects().put(key, new byte[whole.length]);
+            assertDamage(key + ": ");
+            bucket.objects().put(key, whole);
+        }
+    }
+
+    @Test
+    void whatCleanupRemovedDuringOneLookIsNoDamage() {
+        Findings findings = new Findings();
+        Iterator<List<String>> looks = List.of(
+                        List.of("pack 1 is missing"), List.of("pack 9 is missing"), List.<String>of())
+                .iterator();
+        findings.confirm("shard", problems -> problems.addAll(looks.next()));
+        assertThat(findings.damage).isEmpty();
+    }
+
+    private void assertDamage(String expected) throws Exception {
+        assertThat(check().findings().damage).as(expected).anyMatch(line -> line.contains(expected));
+    }
+
+    private BucketCheck.Report check() throws Exception {
+        bucket.upload(store);
+        return new BucketCheck(new BucketReader(store, 10_000), false, new Progress()).run();
+    }
+}

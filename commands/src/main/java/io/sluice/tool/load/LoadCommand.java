@@ -1,0 +1,132 @@
+package io.sluice.tool.load;
+
+import static io.sluice.option.Arguments.require;
+
+import io.sluice.client.NodeOptions;
+import io.sluice.tool.Connection;
+import io.sluice.tool.Progress;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code sluice load}. */
+@Command(
+        name = "load",
+        description =
+                "Streams JSON Lines, plain or gzipped, into an index. Names each line that is rejected, and then exits with 3.")
+public final class LoadCommand implements Callable<Integer> {
+    private static final int SOME_REJECTED = 3;
+
+    @Parameters(
+            index = "0",
+            paramLabel = "INDEX",
+            description = "The index or alias. A missing index is created with a dynamic mapping.")
+    private String index;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "One document a line, or - for standard input.")
+    private String file;
+
+    @Mixin
+    private ItemParser parser;
+
+    @Option(names = "--batch", description = "The most documents in one bulk.")
+    private int batchSize = 1_000;
+
+    @Option(names = "--parallel", description = "Bulks under way at once.")
+    private int parallel = 8;
+
+    @Option(names = "--rate", description = "The most documents a second; 0 for as many as the cluster takes.")
+    private int rate;
+
+    @Option(names = "--patience", defaultValue = "5m", description = "How long to retry a bulk that makes no progress.")
+    private Duration patience;
+
+    @Mixin
+    private NodeOptions servers;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        require(
+                batchSize >= 1 && parallel >= 1 && parallel <= 256 && rate >= 0,
+                "--batch must be at least 1, --parallel from 1 to 256, and --rate at least 0");
+        Progress progress = new Progress();
+        Tally tally = new Tally(progress);
+        try (FileInputStream in =
+                        file.equals("-") ? new FileInputStream(FileDescriptor.in) : new FileInputStream(file);
+                Connection connection = Connection.open(servers)) {
+            try (progress) {
+                load(
+                        in,
+                        new BulkSender(connection.client()::call, index, parser.versioned(), patience, tally),
+                        progress);
+            } finally {
+                System.out.println(tally.summary());
+            }
+            // A failed export often leaves an empty file, and a script must not go on to swap an alias.
+            if (tally.isEmpty()) throw new IOException("the input has no documents");
+            if (tally.loaded.sum() > 0) connection.call("POST", "/" + Connection.segment(index) + "/_refresh");
+        }
+        return tally.rejected() == 0 ? 0 : SOME_REJECTED;
+    }
+
+    private void load(FileInputStream in, BulkSender sender, Progress progress)
+            throws IOException, InterruptedException, ExecutionException {
+        long size = !file.equals("-") && Files.isRegularFile(Path.of(file))
+                ? in.getChannel().size()
+                : 0;
+        // Under a rate the lanes still fill side by side, so smaller bulks keep them from arriving as one burst.
+        int bulk = rate == 0 ? batchSize : Math.clamp(rate / parallel / 4, 1, batchSize);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        List<Lane> lanes = Stream.generate(() -> new Lane(sender, bulk, threads))
+                .limit(parallel)
+                .toList();
+        try {
+            Lines lines = new Lines(in);
+            long dueNanos = System.nanoTime();
+            for (Lines.Line line; (line = lines.next()) != null; ) {
+                Item item = parse(line, sender.tally());
+                if (item != null)
+                    lanes.get(Math.floorMod(item.id().hashCode(), parallel)).add(item);
+                if (rate > 0) dueNanos = pace(dueNanos);
+                if (line.number() % bulk == 0)
+                    progress.show(size == 0 ? 0 : in.getChannel().position(), size, sender.tally()::summary);
+            }
+            for (Lane lane : lanes) lane.flush();
+            for (Lane lane : lanes) lane.await();
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    private @Nullable Item parse(Lines.Line line, Tally tally) throws IOException {
+        try {
+            return parser.parse(line);
+        } catch (ItemParser.BadLineException e) {
+            tally.reject(line.number(), String.valueOf(e.getMessage()));
+            return null;
+        }
+    }
+
+    /** Returns when the next line is due. Time lost to a stall is not made up for, beyond a second. */
+    private long pace(long dueNanos) throws InterruptedException {
+        long now = System.nanoTime();
+        long wait = Math.max(dueNanos - now, -TimeUnit.SECONDS.toNanos(1));
+        TimeUnit.NANOSECONDS.sleep(wait);
+        return now + wait + TimeUnit.SECONDS.toNanos(1) / rate;
+    }
+}

@@ -1,0 +1,116 @@
+package io.sluice.tool.verify;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.format.Keys;
+import io.sluice.id.ShardId;
+import io.sluice.tool.Progress;
+import io.sluice.tool.Text;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Checks the catalog, then each writer's head and log, then each shard's owner record, manifest and files. */
+final class BucketCheck {
+    private static final int THREADS = 16;
+
+    private final BucketReader bucket;
+    private final boolean quick;
+    private final Progress progress;
+    private final Findings findings = new Findings();
+    private final Set<ShardId> published = ConcurrentHashMap.newKeySet();
+
+    /** @param unreferenced objects that the latest checkpoints and logs do not use, which is no damage */
+    record Report(Findings findings, int indices, int shards, List<String> unreferenced) {}
+
+    BucketCheck(BucketReader bucket, boolean quick, Progress progress) {
+        this.bucket = bucket;
+        this.quick = quick;
+        this.progress = progress;
+    }
+
+    Report run() throws InterruptedException, ExecutionException {
+        SortedSet<String> listed = bucket.list();
+        Collection<IndexMetadata> indices = readCatalog();
+        Map<String, Consumer<Set<String>>> writers = new LinkedHashMap<>();
+        lastSlots(listed)
+                .forEach((writer, last) -> writers.put(
+                        "writer " + writer, new WriterCheck(bucket, findings, writer, last, published)::look));
+        confirmAll("writers", writers);
+        Map<String, Consumer<Set<String>>> shards = new LinkedHashMap<>();
+        for (IndexMetadata index : indices) {
+            for (ShardId shard : index.shardIds())
+                shards.put(
+                        index.name() + "[" + shard.number() + "]",
+                        new ShardCheck(bucket, findings, shard, quick, published.contains(shard))::look);
+        }
+        confirmAll("shards", shards);
+        return new Report(
+                findings,
+                indices.size(),
+                shards.size(),
+                listed.stream()
+                        .filter(key -> !findings.referenced.contains(key) && !isPermanent(key))
+                        .toList());
+    }
+
+    private Collection<IndexMetadata> readCatalog() {
+        try {
+            return bucket.require(Keys.CATALOG, CatalogObject::decode)
+                    .catalog()
+                    .indices()
+                    .values();
+        } catch (CorruptDataException e) {
+            findings.damage.add(e.getMessage() + " (so no shard was checked)");
+            return List.of();
+        }
+    }
+
+    private static Map<String, Long> lastSlots(Set<String> listed) {
+        Map<String, Long> last = new TreeMap<>();
+        for (String key : listed) {
+            Keys.WriterKey parsed = Keys.parseWriterKey(key);
+            if (parsed != null)
+                last.merge(parsed.writer(), parsed.kind() == Keys.Kind.LOG ? parsed.number() : -1, Math::max);
+        }
+        return last;
+    }
+
+    private static boolean isPermanent(String key) {
+        return key.matches("catalog|probe|shards/[^/]+/owner|writers/[^/]+/head");
+    }
+
+    private void confirmAll(String what, Map<String, Consumer<Set<String>>> looks)
+            throws InterruptedException, ExecutionException {
+        ExecutorService threads =
+                Executors.newFixedThreadPool(THREADS, Thread.ofVirtual().factory());
+        AtomicInteger done = new AtomicInteger();
+        try {
+            List<Future<?>> checks = new ArrayList<>();
+            looks.forEach((subject, look) -> checks.add(threads.submit(() -> {
+                findings.confirm(subject, look);
+                progress.show(
+                        done.incrementAndGet(),
+                        looks.size(),
+                        () -> done + " of " + looks.size() + " " + what + ", " + Text.size(bucket.bytesRead())
+                                + " read");
+            })));
+            for (Future<?> check : checks) check.get();
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.sluice.tool.verify;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.CatalogObject;
+import io.sluice.format.Extent;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
+import io.sluice.format.Manifest;
+import io.sluice.format.Owner;
+import io.sluice.format.Pointer;
+import io.sluice.format.StoredFile;
+import io.sluice.id.ShardId;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.zip.CRC32C;
+
+/** Follows one shard from its owner record to all that a takeover or a new copy would read. */
+final class ShardCheck {
+    private final BucketReader bucket;
+    private final Findings findings;
+    private final ShardId shard;
+    private final boolean quick;
+    private final boolean everPublished;
+    private final Set<StoredFile> sound = new HashSet<>();
+
+    ShardCheck(BucketReader bucket, Findings findings, ShardId shard, boolean quick, boolean everPublished) {
+        this.bucket = bucket;
+        this.findings = findings;
+        this.shard = shard;
+        this.quick = quick;
+        this.everPublished = everPublished;
+    }
+
+    void look(Set<String> problems) {
+        String key = Keys.owner(shard);
+        Owner owner = everPublished ? bucket.require(key, Owner::decode) : bucket.find(key, Owner::decode);
+        if (owner == null) return;
+        if (owner.isTombstone()) {
+            if (bucket.require(Keys.CATALOG, CatalogObject::decode).catalog().byUuid(shard.indexUuid()) != null)
+                problems.add(key + " is a tombstone, but the index is in the catalog");
+            return;
+        }
+        Head.Entry entry =
+                bucket.require(Keys.head(owner.writer()), Head::decode).entry(shard, owner.term());
+        Pointer checkpoint = entry == null ? owner.base().checkpoint() : entry.checkpoint();
+        if (checkpoint != null) checkCheckpoint(checkpoint, problems);
+        if (entry != null) entry.merges().forEach(files -> files.forEach(file -> findings.referenced.add(file.key())));
+        else if (owner.base().log() != null) checkLog(owner.base().log());
+    }
+
+    private void checkCheckpoint(Pointer checkpoint, Set<String> problems) {
+        findings.referenced.add(checkpoint.slice().key());
+        Manifest manifest = bucket.read(checkpoint.manifest(), Manifest::decode);
+        if (!manifest.shard().equals(shard) || !manifest.id().equals(checkpoint.id()))
+            problems.add(checkpoint.slice().key() + " holds the manifest of " + manifest.shard() + " at "
+                    + manifest.id() + " in place of " + checkpoint.id());
+        // Packs go first, since they are the first to be cleaned up.
+        manifest.files().stream()
+                .sorted(Comparator.comparing(file -> !Keys.isPack(file.key())))
+                .filter(file -> !sound.contains(file))
+                .forEach(file -> Findings.note(problems, () -> checkFile(file)));
+    }
+
+    private void checkFile(StoredFile stored) {
+        findings.referenced.add(stored.key());
+        Extent extent = stored.extent();
+        CRC32C checksum = new CRC32C();
+        bucket.stream(
+                quick && extent.length() > 1 ? new Extent(extent.key(), extent.end() - 1, 1) : extent,
+                checksum::update);
+        if (!quick && (int) checksum.getValue() != stored.file().checksum())
+            throw new CorruptDataException(
+                    stored.key() + ": the file " + stored.file().name() + " fails its checksum");
+        sound.add(stored);
+        findings.files.increment();
+    }
+
+    /** The term has published nothing yet, so its predecessor's log still holds acknowledged writes. */
+    private void checkLog(Owner.LogRange log) {
+        for (long slot = log.from(); slot <= log.to(); slot++) {
+            findings.referenced.add(Keys.log(log.writer(), slot));
+            bucket.require(Keys.log(log.writer(), slot), LogSlot::decode);
+        }
+    }
+}

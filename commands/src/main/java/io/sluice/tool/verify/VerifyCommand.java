@@ -1,0 +1,103 @@
+package io.sluice.tool.verify;
+
+import static io.sluice.option.Arguments.require;
+
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.S3Options;
+import io.sluice.blob.s3.S3Settings;
+import io.sluice.launch.LocalCluster;
+import io.sluice.security.SecurityOption;
+import io.sluice.tool.Progress;
+import io.sluice.tool.Text;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code sluice verify}. */
+@Command(
+        name = "verify",
+        description =
+                "Checks that a bucket holds all that a restore would need. It only reads, and exits with 3 on damage.")
+public final class VerifyCommand implements Callable<Integer> {
+    private static final int DAMAGED = 3;
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIR",
+            description = "Check the bucket of this local cluster, in place of the store options.")
+    private @Nullable Path clusterDirectory;
+
+    @Mixin
+    private Target target;
+
+    @Option(names = "--quick", description = "Check that each index file is there, but not its checksum.")
+    private boolean quick;
+
+    @Option(names = "--rps", description = "The most store requests a second. They count against the cluster's cap.")
+    private int requestsPerSecond = 200;
+
+    @Option(names = "--unreferenced", description = "List the objects that no latest checkpoint or log uses.")
+    private boolean listUnreferenced;
+
+    /** The options that a node has for its store. */
+    static final class Target {
+        @Mixin
+        S3Options store;
+
+        @Mixin
+        SecurityOption security;
+    }
+
+    @Override
+    public Integer call() throws InterruptedException, ExecutionException {
+        require(requestsPerSecond >= 1, "--rps must be at least 1");
+        BucketCheck.Report report;
+        BucketReader bucket;
+        try (S3BlobStore store = new S3BlobStore(settings());
+                Progress progress = new Progress()) {
+            bucket = new BucketReader(store, requestsPerSecond);
+            report = new BucketCheck(bucket, quick, progress).run();
+        }
+        Findings findings = report.findings();
+        if (listUnreferenced) print("unreferenced", report.unreferenced());
+        print("note", findings.doubts);
+        print("DAMAGED", findings.damage);
+        System.out.printf(
+                "Checked %d indices, %d shards, %s files and %s log slots (%s read).%n",
+                report.indices(),
+                report.shards(),
+                Text.count(findings.files.sum()),
+                Text.count(findings.logSlots.sum()),
+                Text.size(bucket.bytesRead()));
+        System.out.printf(
+                "%s objects are unreferenced. A running cluster removes its own after the grace period.%n",
+                Text.count(report.unreferenced().size()));
+        System.out.println(findings.damage.isEmpty() ? "No damage found." : "The bucket is damaged.");
+        return findings.damage.isEmpty() ? 0 : DAMAGED;
+    }
+
+    private S3Settings settings() {
+        Target chosen = target;
+        if (clusterDirectory != null) {
+            chosen = new Target();
+            new CommandLine(chosen)
+                    .setUnmatchedArgumentsAllowed(true)
+                    .parseArgs(new LocalCluster(clusterDirectory)
+                            .nodes()
+                            .getFirst()
+                            .arguments()
+                            .toArray(String[]::new));
+        }
+        return chosen.store.toSettings("verify", chosen.security.security());
+    }
+
+    private static void print(String label, Collection<String> lines) {
+        lines.forEach(line -> System.out.println(label + ": " + Text.printable(line)));
+    }
+}

@@ -1,0 +1,53 @@
+package io.sluice.tool.verify;
+
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
+import io.sluice.id.ShardId;
+import java.util.Set;
+
+/**
+ * Reads a writer's head, and its log from where the head says that it starts.
+ *
+ * @param lastListed the highest slot in a listing made before this check, or -1
+ * @param published gets each shard that the head names
+ */
+record WriterCheck(BucketReader bucket, Findings findings, String writer, long lastListed, Set<ShardId> published) {
+    /** A writer has up to this many slots on their way at once, so a crash can leave a gap among its last few. */
+    private static final int SLOTS_IN_FLIGHT = 8;
+
+    void look(Set<String> problems) {
+        Head head = bucket.require(Keys.head(writer), Head::decode);
+        head.entries().forEach(entry -> published.add(entry.shard()));
+        if (head.logEnd() == Head.LOG_OPEN) {
+            readLog(head, problems);
+            return;
+        }
+        String seal = Keys.log(writer, head.logEnd());
+        findings.referenced.add(seal);
+        if (!bucket.require(seal, LogSlot::decode).seal()) problems.add(seal + " should be the log's seal");
+    }
+
+    private void readLog(Head head, Set<String> problems) {
+        // A running writer may add slots faster than they are read, so the end is fixed beforehand.
+        for (long slot = head.logStart(); slot <= Math.max(lastListed, head.logStart()); slot++) {
+            String key = Keys.log(writer, slot);
+            findings.referenced.add(key);
+            LogSlot content = bucket.find(key, LogSlot::decode);
+            if (content == null) {
+                if (slot < lastListed) judgeGap(slot, problems);
+                return;
+            }
+            findings.logSlots.increment();
+            if (content.seal()) return;
+        }
+    }
+
+    private void judgeGap(long slot, Set<String> problems) {
+        String gap = Keys.log(writer, slot) + " is missing, and the log goes on to slot " + lastListed;
+        LogSlot last = bucket.find(Keys.log(writer, lastListed), LogSlot::decode);
+        if (lastListed - slot >= SLOTS_IN_FLIGHT || (last != null && last.seal())) problems.add(gap);
+        else if (bucket.require(Keys.head(writer), Head::decode).logStart() <= slot)
+            findings.doubts.add(gap + ". A crash can leave such a gap, and nothing after it was then acknowledged");
+    }
+}

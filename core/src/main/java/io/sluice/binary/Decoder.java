@@ -1,0 +1,115 @@
+package io.sluice.binary;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what {@link Encoder} wrote. Bad input throws {@link CorruptDataException} before it can claim memory. */
+public final class Decoder {
+    private final byte[] buffer;
+    private final int end;
+    private int position;
+
+    public Decoder(byte[] buffer) {
+        this(buffer, 0, buffer.length);
+    }
+
+    public Decoder(byte[] buffer, int offset, int length) {
+        this.buffer = buffer;
+        this.position = offset;
+        this.end = offset + length;
+    }
+
+    public long number() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = buffer[advance(1)];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) return value;
+        }
+        throw new CorruptDataException("a number is longer than ten bytes");
+    }
+
+    /** A number that must be a non-negative int. */
+    public int count() {
+        long value = number();
+        if (value < 0 || value > Integer.MAX_VALUE) throw new CorruptDataException("count out of range: " + value);
+        return (int) value;
+    }
+
+    /** Reads the number with which a format starts, and refuses any but the one that this release knows. */
+    public void requireFormat(int known, String what) {
+        requireFormat(number(), known, what);
+    }
+
+    public static void requireFormat(long found, int known, String what) {
+        if (found == known) return;
+        throw new CorruptDataException("the " + what + " has format version " + found
+                + ", and this release reads version " + known + ". If a newer release wrote it, upgrade this node.");
+    }
+
+    public int fixedInt() {
+        return ByteBuffer.wrap(buffer).getInt(advance(Integer.BYTES));
+    }
+
+    public long fixedLong() {
+        return ByteBuffer.wrap(buffer).getLong(advance(Long.BYTES));
+    }
+
+    public boolean flag() {
+        return number() != 0;
+    }
+
+    /** One of {@code values}, written as its position. */
+    public <T> T choice(T[] values) {
+        int index = count();
+        if (index >= values.length) throw new CorruptDataException("unknown choice " + index);
+        return values[index];
+    }
+
+    public byte[] bytes() {
+        int length = count();
+        int start = advance(length);
+        return Arrays.copyOfRange(buffer, start, start + length);
+    }
+
+    public String string() {
+        int length = count();
+        return new String(buffer, advance(length), length, StandardCharsets.UTF_8);
+    }
+
+    public <T> @Nullable T optional(Function<Decoder, T> reader) {
+        return flag() ? reader.apply(this) : null;
+    }
+
+    public @Nullable String optionalString() {
+        return optional(Decoder::string);
+    }
+
+    public <T> List<T> list(Function<Decoder, T> reader) {
+        int size = count();
+        if (size > remaining()) throw new CorruptDataException(size + " items cannot fit in " + remaining() + " bytes");
+        List<T> values = new ArrayList<>(size);
+        for (int i = 0; i < size; i++) values.add(reader.apply(this));
+        return values;
+    }
+
+    public List<String> strings() {
+        return list(Decoder::string);
+    }
+
+    public int remaining() {
+        return end - position;
+    }
+
+    private int advance(int length) {
+        if (length > remaining())
+            throw new CorruptDataException("the data ends " + (length - remaining()) + " bytes early");
+        position += length;
+        return position - length;
+    }
+}

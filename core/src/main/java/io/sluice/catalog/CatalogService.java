@@ -1,0 +1,43 @@
+package io.sluice.catalog;
+
+import io.sluice.id.ShardId;
+import io.sluice.shard.Freshness;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** This node's view of the catalog. Any thread may call it, and no call blocks. */
+public interface CatalogService {
+    /** An older catalog could send a request through an alias that has long since moved. */
+    long MAX_AGE_MILLIS = 30_000;
+
+    /** The newest catalog that this node has read. It never goes backward. */
+    Catalog current();
+
+    /** How long ago {@link #current} was known to be the latest. */
+    Freshness freshness();
+
+    /** Until a node has joined it is told of no change, so it must read the catalog for each request. */
+    default boolean hearsOfChanges() {
+        return true;
+    }
+
+    /** Completes with a catalog that was the latest at some instant after this call. Concurrent calls share a read. */
+    CompletableFuture<Catalog> refresh();
+
+    /**
+     * Applies a change to the latest catalog exactly once, and tells the other nodes. The function may run several
+     * times; what it throws fails the future, and returning its argument stores nothing. The version is raised for it.
+     */
+    CompletableFuture<Change> update(UnaryOperator<Catalog> change);
+
+    /** Completes once the deleted shards can never take another write. */
+    CompletableFuture<Void> retire(List<ShardId> deleted);
+
+    /** The listener runs after each new catalog, and must not block. */
+    void onChange(Consumer<Catalog> listener);
+
+    /** A change that is stored, and whether every live node confirmed that it has it. */
+    record Change(boolean acknowledged) {}
+}

@@ -1,0 +1,70 @@
+package io.sluice.catalog;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.id.ShardId;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One index. The JSON trees are shared and must not be changed.
+ *
+ * @param refreshMillis -1 to publish only on request
+ * @param settings every other setting, such as {@code analysis}, as a tree without the leading {@code index}
+ * @param mappingVersion rises with every change to {@code mappings} or {@code settings}
+ * @param aliases by alias name, each with its options, such as {@code is_write_index}
+ */
+public record IndexMetadata(
+        String name,
+        String uuid,
+        long createdMillis,
+        int shards,
+        int replicas,
+        long refreshMillis,
+        ObjectNode settings,
+        ObjectNode mappings,
+        long mappingVersion,
+        ObjectNode aliases) {
+
+    public static final int MAX_SHARDS = 4096;
+
+    /** The setting by which OpenSearch shows that an index is closed. */
+    private static final String CLOSED = "verified_before_close";
+
+    /** Whether clients are kept out. Its copies are kept up all the same. */
+    public boolean closed() {
+        return settings.has(CLOSED);
+    }
+
+    public IndexMetadata withClosed(boolean closed) {
+        ObjectNode next = closed
+                ? settings.deepCopy().put(CLOSED, "true")
+                : settings.deepCopy().without(CLOSED);
+        return revised(next, mappings);
+    }
+
+    public ShardId shard(int number) {
+        return new ShardId(uuid, number);
+    }
+
+    public List<ShardId> shardIds() {
+        return IntStream.range(0, shards).mapToObj(this::shard).toList();
+    }
+
+    public IndexMetadata withMappings(ObjectNode next) {
+        return revised(settings, next);
+    }
+
+    private IndexMetadata revised(ObjectNode nextSettings, ObjectNode nextMappings) {
+        return new IndexMetadata(
+                name,
+                uuid,
+                createdMillis,
+                shards,
+                replicas,
+                refreshMillis,
+                nextSettings,
+                nextMappings,
+                mappingVersion + 1,
+                aliases);
+    }
+}

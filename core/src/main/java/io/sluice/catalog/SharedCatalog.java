@@ -1,0 +1,128 @@
+package io.sluice.catalog;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.runtime.Fibers;
+import io.sluice.shard.Freshness;
+import io.sluice.transport.Broadcast;
+import io.sluice.transport.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** The catalog for the rest of a node: callable from any thread, with each change pushed to the other nodes. */
+public final class SharedCatalog implements CatalogService {
+    private static final Transport.Action CHANGED = new Transport.Action("catalog.changed", Transport.Lane.CONTROL);
+
+    /** An absent node is usually down and refuses at once. One that is silent must not hold up every change for long. */
+    private static final long ABSENT_PATIENCE_MILLIS = 500;
+
+    private static final long RETRY_MILLIS = 1_000;
+
+    /** The members to tell of a change. An absent one may be starting or stopping, and answering requests meanwhile. */
+    public record Audience(List<String> live, List<String> absent) {}
+
+    private final Fibers fibers;
+    private final BucketCatalog stored;
+    private final Transport transport;
+    private final Supplier<Audience> audience;
+    private final Consumer<List<ShardId>> retirement;
+    private final AtomicLong joins = new AtomicLong();
+
+    /** The latest of those joins after which the catalog has been read. */
+    private volatile long caughtUp = -1;
+
+    /** {@code retirement} runs on a fiber, and returns once the shards can take no more writes. */
+    public SharedCatalog(
+            Fibers fibers,
+            BucketCatalog stored,
+            Transport transport,
+            Supplier<Audience> audience,
+            Consumer<List<ShardId>> retirement) {
+        this.fibers = fibers;
+        this.stored = stored;
+        this.transport = transport;
+        this.audience = audience;
+        this.retirement = retirement;
+        transport.register(
+                CHANGED,
+                (_, request) -> fibers.supply(() -> {
+                    stored.accept(CatalogObject.decode(request).catalog());
+                    return new byte[0];
+                }));
+    }
+
+    @Override
+    public Catalog current() {
+        return stored.current();
+    }
+
+    @Override
+    public Freshness freshness() {
+        return stored.freshness();
+    }
+
+    @Override
+    public boolean hearsOfChanges() {
+        return caughtUp == joins.get();
+    }
+
+    /** This node has become a live member, for the first time or again, and may have missed changes. */
+    public void onJoined() {
+        long join = joins.incrementAndGet();
+        fibers.start(() -> catchUp(join));
+    }
+
+    private void catchUp(long join) {
+        while (joins.get() == join) {
+            try {
+                stored.refresh();
+                caughtUp = Math.max(caughtUp, join);
+                return;
+            } catch (SluiceException | CorruptDataException _) {
+                fibers.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    @Override
+    public CompletableFuture<Catalog> refresh() {
+        return offFiber(stored::refresh);
+    }
+
+    @Override
+    public CompletableFuture<Change> update(UnaryOperator<Catalog> change) {
+        return offFiber(() -> apply(change));
+    }
+
+    @Override
+    public CompletableFuture<Void> retire(List<ShardId> deleted) {
+        return offFiber(() -> {
+                    retirement.accept(deleted);
+                    return apply(catalog -> catalog.withRetired(deleted));
+                })
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public void onChange(Consumer<Catalog> listener) {
+        stored.onChange(listener);
+    }
+
+    private Change apply(UnaryOperator<Catalog> change) {
+        byte[] message = stored.update(change).encode();
+        Audience nodes = audience.get();
+        var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
+        fibers.waitFor(Broadcast.call(transport, nodes.absent(), CHANGED, message), ABSENT_PATIENCE_MILLIS);
+        return new Change(fibers.await(live).size() == nodes.live().size());
+    }
+
+    /** What callers do next may take long, and must not hold up the protocol. */
+    private <T> CompletableFuture<T> offFiber(Supplier<T> body) {
+        return fibers.supply(body).whenCompleteAsync((_, _) -> {}, fibers::offload);
+    }
+}

@@ -1,0 +1,101 @@
+package io.sluice.cluster;
+
+import io.sluice.id.ShardId;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's current orders.
+ *
+ * @param epoch rises with each new controller; 0 until this node has heard from one
+ * @param version rises with each change within an epoch
+ */
+public record Layout(
+        long epoch,
+        long version,
+        String controller,
+        SortedMap<String, Member> nodes,
+        SortedMap<ShardId, Assignment> shards) {
+    public static final Layout NONE = new Layout(0, 0, "", new TreeMap<>(), new TreeMap<>());
+
+    public boolean isAlive(String node) {
+        Member member = nodes.get(node);
+        return member != null && member.alive();
+    }
+
+    /** A node. One that is absent for a short while stays here, with its copies, as not alive. */
+    public record Member(
+            String name,
+            String zone,
+            String httpUrl,
+            String transportAddress,
+            boolean alive,
+            boolean draining,
+            Seat seat) {
+        /** A node in no group. */
+        public Member(
+                String name, String zone, String httpUrl, String transportAddress, boolean alive, boolean draining) {
+            this(name, zone, httpUrl, transportAddress, alive, draining, Seat.NONE);
+        }
+    }
+
+    /** A node's group, numbered from 1, and whether it is that group's writer. Only the next controller needs it. */
+    public record Seat(int group, boolean writer) {
+        public static final Seat NONE = new Seat(0, false);
+    }
+
+    /**
+     * Where a shard is heading. Only the next controller needs it.
+     *
+     * @param replicas how many its index asks for
+     * @param copies the nodes that should end up with a copy, the primary's first
+     */
+    public record Goal(int group, int replicas, List<String> copies, Pin pin) {}
+
+    /** What an operator's move has fixed in place. */
+    public enum Pin {
+        NONE,
+        COPIES,
+        COPIES_AND_PRIMARY
+    }
+
+    /**
+     * Where one shard belongs.
+     *
+     * @param primary the node that should hold it, or null while there is none to choose
+     * @param replacesTerm the order is void once the owner record's term is higher, so that a late duplicate cannot
+     *     depose a successor. The node then reports that term, and the controller may repeat the order with it.
+     * @param handOver whether to wait for the present owner's release, and not seal its writer. A primary releases a
+     *     shard as soon as it sees that it is no longer the one named.
+     * @param replicas every other node with a copy, loading or not
+     * @param loading those replicas that have not yet caught up since they were added or their node started, or that wait
+     *     for that node to warm up
+     */
+    public record Assignment(
+            @Nullable String primary,
+            long replacesTerm,
+            boolean handOver,
+            List<String> replicas,
+            List<String> loading,
+            Goal goal) {
+        /** A shard that is where it should be, and in no group. */
+        public Assignment(
+                @Nullable String primary,
+                long replacesTerm,
+                boolean handOver,
+                List<String> replicas,
+                List<String> loading) {
+            this(primary, replacesTerm, handOver, replicas, loading, new Goal(0, replicas.size(), List.of(), Pin.NONE));
+        }
+
+        /** Every node with a copy, the primary's first. */
+        public List<String> copies() {
+            return primary == null
+                    ? replicas
+                    : Stream.concat(Stream.of(primary), replicas.stream()).toList();
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.sluice.cluster;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.cluster.Layout.Assignment;
+import io.sluice.cluster.Layout.Member;
+import io.sluice.id.ShardId;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.pcollections.TreePMap;
+
+/**
+ * The change from one layout to another. An empty value removes its key. A change from {@link Layout#NONE} is a whole layout,
+ * which may replace any older one.
+ */
+public record LayoutDelta(
+        Stamp from,
+        Stamp to,
+        String controller,
+        SortedMap<String, Optional<Member>> nodes,
+        SortedMap<ShardId, Optional<Assignment>> shards) {
+    public static LayoutDelta whole(Layout layout) {
+        return new LayoutDelta(
+                Stamp.NONE, Stamp.of(layout), layout.controller(), present(layout.nodes()), present(layout.shards()));
+    }
+
+    /** Returns the same layout if this change is not newer, or does not start from it. */
+    public Layout applyTo(Layout layout) {
+        Layout base = from.equals(Stamp.NONE) ? Layout.NONE : layout;
+        if (!to.isAfter(Stamp.of(layout)) || !from.equals(Stamp.of(base))) return layout;
+        return new Layout(
+                to.epoch(), to.version(), controller, apply(base.nodes(), nodes), apply(base.shards(), shards));
+    }
+
+    /** The nodes that it changes, and those that have or had a copy of a shard that it changes. Names may repeat. */
+    public Stream<String> concerns(Layout before) {
+        Stream<String> holders = shards.entrySet().stream()
+                .flatMap(change -> Stream.concat(
+                        change.getValue().stream(),
+                        Stream.ofNullable(before.shards().get(change.getKey()))))
+                .flatMap(assignment -> assignment.copies().stream());
+        return Stream.concat(nodes.keySet().stream(), holders);
+    }
+
+    public static LayoutDelta fromBytes(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new LayoutDelta(
+                Stamp.readFrom(in),
+                Stamp.readFrom(in),
+                in.string(),
+                readChanges(in, Decoder::string, LayoutDelta::readMember),
+                readChanges(in, ShardId::readFrom, LayoutDelta::readAssignment));
+    }
+
+    public byte[] toBytes() {
+        Encoder out = new Encoder();
+        from.writeTo(out);
+        to.writeTo(out);
+        out.string(controller);
+        out.list(
+                nodes.entrySet(),
+                (change, _) ->
+                        out.string(change.getKey()).optional(change.getValue().orElse(null), LayoutDelta::write));
+        out.list(shards.entrySet(), (change, _) -> {
+            change.getKey().writeTo(out);
+            out.optional(change.getValue().orElse(null), LayoutDelta::write);
+        });
+        return out.toBytes();
+    }
+
+    private static <K, V> SortedMap<K, Optional<V>> present(SortedMap<K, V> values) {
+        SortedMap<K, Optional<V>> changes = new TreeMap<>();
+        values.forEach((key, value) -> changes.put(key, Optional.of(value)));
+        return changes;
+    }
+
+    /** The result shares all that is unchanged, so the work follows the size of the change. */
+    private static <K, V> SortedMap<K, V> apply(SortedMap<K, V> values, SortedMap<K, Optional<V>> changes) {
+        TreePMap<K, V> next = values instanceof TreePMap<K, V> shared ? shared : TreePMap.fromSortedMap(values);
+        for (Map.Entry<K, Optional<V>> change : changes.entrySet()) {
+            V value = change.getValue().orElse(null);
+            next = value == null ? next.minus(change.getKey()) : next.plus(change.getKey(), value);
+        }
+        return next;
+    }
+
+    private static <K, V> SortedMap<K, Optional<V>> readChanges(
+            Decoder in, Function<Decoder, K> key, Function<Decoder, V> value) {
+        SortedMap<K, Optional<V>> changes = new TreeMap<>();
+        for (int left = in.count(); left > 0; left--)
+            changes.put(key.apply(in), Optional.ofNullable(in.optional(value)));
+        return changes;
+    }
+
+    private static void write(Member member, Encoder out) {
+        out.string(member.name()).string(member.zone()).string(member.httpUrl()).string(member.transportAddress());
+        out.flag(member.alive()).flag(member.draining());
+        out.number(member.seat().group()).flag(member.seat().writer());
+    }
+
+    private static Member readMember(Decoder in) {
+        return new Member(
+                in.string(),
+                in.string(),
+                in.string(),
+                in.string(),
+                in.flag(),
+                in.flag(),
+                new Layout.Seat(in.count(), in.flag()));
+    }
+
+    private static void write(Assignment assignment, Encoder out) {
+        out.optionalString(assignment.primary())
+                .number(assignment.replacesTerm())
+                .flag(assignment.handOver());
+        out.strings(assignment.replicas()).strings(assignment.loading());
+        Layout.Goal goal = assignment.goal();
+        out.number(goal.group())
+                .number(goal.replicas())
+                .strings(goal.copies())
+                .number(goal.pin().ordinal());
+    }
+
+    private static Assignment readAssignment(Decoder in) {
+        return new Assignment(
+                in.optionalString(),
+                in.number(),
+                in.flag(),
+                in.strings(),
+                in.strings(),
+                new Layout.Goal(in.count(), in.count(), in.strings(), in.choice(Layout.Pin.values())));
+    }
+}

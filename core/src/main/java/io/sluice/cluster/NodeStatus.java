@@ -1,0 +1,88 @@
+package io.sluice.cluster;
+
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node's replication side reports about itself.
+ *
+ * @param storeFailingMillis for how long its store requests have all failed or hung, or its reads have been overdue. A 503 SlowDown is not a failure.
+ * @param storedShards shards with a folder on its disk, assigned or not
+ * @param requestsPerSecond its store requests over the last few seconds
+ * @param requestShare the store requests a second that the controller lets it use
+ * @param warmth the percentage of its copies for which it wants searches. It rises from 0 to {@link #WARM} after a start
+ * @param overloaded whether its searches have been queueing for seconds
+ */
+public record NodeStatus(
+        long storeFailingMillis,
+        long freeDiskBytes,
+        long totalDiskBytes,
+        double requestsPerSecond,
+        double requestShare,
+        List<ShardId> storedShards,
+        List<CopyStatus> copies,
+        List<PrimaryStatus> primaries,
+        int warmth,
+        boolean overloaded) {
+    public static final int WARM = 100;
+
+    /**
+     * One searchable copy; a primary's node has one too.
+     *
+     * @param applied {@link CheckpointId#NONE} until it has caught up once
+     * @param latest the newest checkpoint that it knows of
+     * @param serving false while it refuses searches
+     * @param lagMillis for how long it has known of a checkpoint that it has not applied
+     * @param proofAgeMillis how long ago its checkpoint was last shown to be the latest; {@link #NO_PROOF} if never
+     * @param bytesFetched a running total, so that slowness can be told from lack of progress
+     * @param failure why its disk keeps it out of service, or null
+     */
+    public record CopyStatus(
+            ShardId shard,
+            CheckpointId applied,
+            CheckpointId latest,
+            boolean serving,
+            long lagMillis,
+            long proofAgeMillis,
+            long sizeBytes,
+            long bytesBehind,
+            long bytesFetched,
+            @Nullable String failure) {
+        public static final long NO_PROOF = -1;
+
+        /** Proofs come every 3 s. */
+        private static final long PROOF_OVERDUE_MILLIS = 5_000;
+
+        /** A copy may serve while it is seconds behind, as it does on its way back from an absence. */
+        static final long KEEPS_UP_MILLIS = 1_500;
+
+        public boolean keepsUp() {
+            return serving && lagMillis < KEEPS_UP_MILLIS;
+        }
+
+        /** The lag to show. A copy that is cut off hears of no checkpoint, and may have been behind since its last proof. */
+        public long worstLagMillis() {
+            return lagMillis == 0 && proofAgeMillis > PROOF_OVERDUE_MILLIS ? proofAgeMillis : lagMillis;
+        }
+    }
+
+    /**
+     * A shard that this node holds as primary or is ordered to.
+     *
+     * @param term the highest owner term that it has seen, which is its own while it is active
+     */
+    public record PrimaryStatus(
+            ShardId shard, PrimaryState state, long term, CheckpointId published, int mergesInFlight) {}
+
+    public enum PrimaryState {
+        TAKING_OVER,
+        ACTIVE,
+        RELEASING,
+        /** The owner's term is above the order's. The node waits for a new order. */
+        ORDER_VOID,
+        /** Its disk or index failed. Another node should take it; this one tries again if given a new order. */
+        FAILED
+    }
+}

@@ -1,0 +1,44 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.Layout.Pin;
+import io.sluice.error.SluiceException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Turns an operator's move into a goal that stays. */
+final class Moves {
+    private Moves() {}
+
+    static void pin(ShardState shard, NodeState from, NodeState to) {
+        boolean primary = from.equals(shard.primary);
+        refuseIf(!from.holds(shard), "node [" + from.name + "] has no copy of that shard");
+        refuseIf(from.equals(to), "a copy cannot move to the node that it is on");
+        refuseIf(!to.isPresent(), "node [" + to.name + "] is not alive");
+        refuseIf(to.draining, "node [" + to.name + "] is being drained");
+        refuseIf(primary && to.troubled, "node [" + to.name + "] is cut off from the store or from other nodes");
+        refuseIf(!primary && to.holds(shard), "node [" + to.name + "] already has a copy of that shard");
+        refuseIf(shard.shuns(to), "a copy of that shard failed on node [" + to.name + "] in the last two minutes");
+        refuseIf(
+                !to.hasRoomFor(shard),
+                "node [" + to.name + "] has too little free disk for " + shard.sizeBytes + " bytes");
+        // The operator is looking at where the copies are, unless an earlier move of theirs is still under way.
+        List<NodeState> goal = new ArrayList<>(shard.pin == Pin.NONE ? shard.copies() : shard.goal());
+        refuseIf(!goal.contains(from), "the copy on node [" + from.name + "] is already being moved");
+        refuseIf(!primary && goal.contains(to), "a copy of that shard is already moving to node [" + to.name + "]");
+        if (!goal.contains(to)) goal.set(goal.indexOf(from), to);
+        if (primary) Collections.swap(goal, 0, goal.indexOf(to));
+        shard.setGoal(goal);
+        if (primary) shard.pin = Pin.COPIES_AND_PRIMARY;
+        else if (shard.pin == Pin.NONE) shard.pin = Pin.COPIES;
+    }
+
+    static boolean isPinned(ShardState shard, NodeState from, NodeState to) {
+        if (shard.pin == Pin.NONE || from.equals(to) || !shard.goal().contains(to)) return false;
+        return !shard.goal().contains(from) || (shard.pin == Pin.COPIES_AND_PRIMARY && shard.isMeantToLead(to));
+    }
+
+    private static void refuseIf(boolean wrong, String reason) {
+        if (wrong) throw SluiceException.illegalArgument("cannot move the shard: " + reason);
+    }
+}

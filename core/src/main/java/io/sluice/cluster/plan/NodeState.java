@@ -1,0 +1,116 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.cluster.NodeStatus.CopyStatus;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
+import io.sluice.cluster.StatusDelta;
+import io.sluice.id.ShardId;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link Planner} knows about one node. */
+final class NodeState {
+    private static final long MAX_DISK_RESERVE_BYTES = 1L << 30;
+
+    final String name;
+    String zone = "";
+    String httpUrl = "";
+    String transportAddress = "";
+    boolean alive;
+
+    boolean draining;
+    boolean leaving;
+    /** Cut off from the store or from its peers, though it answers the controller. */
+    boolean troubled;
+
+    boolean controller;
+
+    /** A node that has just returned has usually restarted, and its code is slow until it is compiled. */
+    long coldUntilMillis = Long.MIN_VALUE;
+
+    @Nullable
+    Group group;
+
+    /** The shards whose assignment names it. */
+    final Set<ShardState> assigned = new LinkedHashSet<>();
+    /** The shards whose goal names it. */
+    final Set<ShardState> intended = new LinkedHashSet<>();
+
+    NodeStatus status = StatusDelta.NOTHING;
+    Map<ShardId, CopyStatus> copies = Map.of();
+    Map<ShardId, PrimaryStatus> primaries = Map.of();
+    Set<ShardId> stored = Set.of();
+
+    NodeState(String name) {
+        this.name = name;
+    }
+
+    void setStatus(NodeStatus next) {
+        if (!next.copies().equals(status.copies())) copies = StatusDelta.byShard(next.copies(), CopyStatus::shard);
+        if (!next.primaries().equals(status.primaries()))
+            primaries = StatusDelta.byShard(next.primaries(), PrimaryStatus::shard);
+        if (!next.storedShards().equals(status.storedShards())) stored = new LinkedHashSet<>(next.storedShards());
+        status = next;
+    }
+
+    /** Whether it is here and will stay. */
+    boolean isPresent() {
+        return alive && !leaving;
+    }
+
+    /** Whether it should be given primaries. */
+    boolean isFit() {
+        return isPresent() && !draining && !troubled;
+    }
+
+    boolean isWarm() {
+        return status.warmth() == NodeStatus.WARM;
+    }
+
+    /** Whether it would be slow to take over as a writer. */
+    boolean isCold(long nowMillis) {
+        return nowMillis < coldUntilMillis
+                || (!isWarm() && assigned.stream().anyMatch(shard -> shard.loading.contains(this)));
+    }
+
+    boolean isWriter() {
+        return group != null && equals(group.writer);
+    }
+
+    boolean holds(ShardState shard) {
+        return assigned.contains(shard);
+    }
+
+    boolean stores(ShardState shard) {
+        return stored.contains(shard.id);
+    }
+
+    boolean serves(ShardState shard) {
+        CopyStatus copy = copies.get(shard.id);
+        return alive && copy != null && copy.serving() && copy.failure() == null && holds(shard);
+    }
+
+    boolean keepsUpWith(ShardState shard) {
+        CopyStatus copy = copies.get(shard.id);
+        return copy != null && copy.keepsUp() && serves(shard);
+    }
+
+    /** Leaves room for the copies that are on their way, and a quarter more for merges. */
+    boolean hasRoomFor(ShardState shard) {
+        if (status.totalDiskBytes() == 0 || holds(shard) || stores(shard)) return true;
+        long incomingBytes = shard.sizeBytes;
+        for (ShardState other : intended) {
+            if (!other.equals(shard) && !serves(other)) incomingBytes += other.sizeBytes;
+        }
+        long reserveBytes = Math.min(status.totalDiskBytes() / 20, MAX_DISK_RESERVE_BYTES);
+        return status.freeDiskBytes() - reserveBytes >= incomingBytes + incomingBytes / 4;
+    }
+
+    Layout.Member toMember() {
+        Layout.Seat seat = group == null ? Layout.Seat.NONE : new Layout.Seat(group.id, isWriter());
+        return new Layout.Member(name, zone, httpUrl, transportAddress, alive, draining, seat);
+    }
+}

@@ -1,0 +1,330 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.Layout.Assignment;
+import io.sluice.cluster.Layout.Member;
+import io.sluice.cluster.LayoutDelta;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.cluster.Registration;
+import io.sluice.cluster.Stamp;
+import io.sluice.cluster.StatusDelta;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's decisions. It is told what happens and asked for the next layout; it has no clock, thread or I/O, and the
+ * same calls give the same layouts. Call {@link #plan} after each event and a few times a second.
+ *
+ * <p>A plan works from the top down, and only where something has changed: {@link Groups}, {@link Homes}, {@link Goals}, and
+ * then {@link PrimarySteps} and {@link CopySteps} for each shard that is not at its goal.
+ */
+public final class Planner {
+    /** After a full restart, nodes get this long after the last one joined to bring their disks. */
+    private static final long JOIN_WAIT_MILLIS = 3_000;
+
+    private static final long REGROUP_EVERY_MILLIS = 5_000;
+    private static final long COLD_MILLIS = 30_000;
+
+    private final String controller;
+    private final long epoch;
+
+    private final ClusterState state;
+    private final Troubles troubles = new Troubles();
+    private final CopySteps copySteps = new CopySteps();
+    private final RequestShares shares;
+    private final SortedMap<ShardId, Optional<Assignment>> shardChanges = new TreeMap<>();
+    /** The nodes whose entry in the layout may be out of date. */
+    private final Set<String> touchedNodes = new LinkedHashSet<>();
+
+    private final Absences absences;
+    private final Set<NodeState> leaving = new LinkedHashSet<>();
+
+    private Layout layout;
+    private boolean coldStart;
+    private long lastJoinMillis;
+    private long regroupAtMillis = Long.MIN_VALUE;
+
+    private int lastSweptGroup;
+
+    /**
+     * @param epoch higher than any that a node has seen
+     * @param previous the newest layout that any node has, or {@link Layout#NONE}
+     * @param storeRps the store's request cap, or 0 for none
+     */
+    public Planner(
+            String controller, long epoch, Layout previous, double storeRps, Duration replaceAfter, long nowMillis) {
+        this.controller = controller;
+        this.epoch = epoch;
+        this.layout = previous;
+        this.shares = new RequestShares(storeRps);
+        this.absences = new Absences(replaceAfter);
+        this.state = new ClusterState(previous, nowMillis);
+        this.coldStart = previous.shards().isEmpty();
+        this.lastJoinMillis = nowMillis;
+        for (NodeState node : state.nodes.values()) {
+            node.controller = node.name.equals(controller);
+            if (!node.alive) absences.onGone(node, nowMillis);
+            shares.review(node, nowMillis);
+        }
+    }
+
+    /** The result of the last plan. */
+    public Layout layout() {
+        return layout;
+    }
+
+    /** The store requests a second that the node may use, or 0 if it is not a member. */
+    public double requestShare(String name, long nowMillis) {
+        NodeState node = state.nodes.get(name);
+        return node == null ? 0 : shares.shareOf(node, nowMillis);
+    }
+
+    /** Every shard that should exist, in a fixed order, with its number of replicas. */
+    public void onCatalog(Map<ShardId, Integer> replicasByShard) {
+        if (replicasByShard.isEmpty()) coldStart = false;
+        for (ShardState shard : List.copyOf(state.shards.values())) {
+            if (replicasByShard.containsKey(shard.id)) continue;
+            state.remove(shard);
+            copySteps.forget(shard);
+            shardChanges.put(shard.id, Optional.empty());
+            regroupSoon();
+        }
+        replicasByShard.forEach((id, replicas) -> {
+            ShardState shard = state.shards.computeIfAbsent(id, _ -> new ShardState(id, replicas));
+            if (shard.wantedReplicas == replicas && shard.home != null) return;
+            shard.wantedReplicas = replicas;
+            state.touch(shard);
+            regroupSoon();
+        });
+    }
+
+    /** A node has joined or returned. If it has restarted, call {@link #onGone} first. */
+    public void onAlive(Registration registration, long nowMillis) {
+        boolean known = state.nodes.containsKey(registration.name());
+        if (!known) lastJoinMillis = nowMillis;
+        NodeState node = state.nodes.computeIfAbsent(registration.name(), NodeState::new);
+        if (known && !node.alive) node.coldUntilMillis = nowMillis + COLD_MILLIS;
+        if (node.group == null || !node.zone.equals(registration.zone())) regroupSoon();
+        node.zone = registration.zone();
+        node.httpUrl = registration.httpUrl();
+        node.transportAddress = registration.transportAddress();
+        node.controller = node.name.equals(controller);
+        if (!node.alive) troubles.onReturn(node, nowMillis);
+        node.alive = true;
+        absences.onReturn(node);
+        touch(node);
+    }
+
+    public void onGone(String name, long nowMillis) {
+        NodeState node = state.nodes.get(name);
+        if (node == null || !node.alive) return;
+        node.alive = false;
+        node.leaving = false;
+
+        node.setStatus(StatusDelta.NOTHING);
+        node.assigned.stream().filter(shard -> !node.equals(shard.primary)).forEach(shard -> shard.loading.add(node));
+        troubles.forget(node);
+        leaving.remove(node);
+        absences.onGone(node, nowMillis);
+        touch(node);
+    }
+
+    /** The node wants to stop. It becomes not alive once its primaries are active elsewhere, or have nowhere to go. */
+    public void onLeaving(String name) {
+        NodeState node = living(name);
+        if (node == null || !leaving.add(node)) return;
+        node.leaving = true;
+        touch(node);
+    }
+
+    public void onStatus(String name, NodeStatus status, long nowMillis) {
+        NodeState node = living(name);
+        if (node == null) return;
+        state.setStatus(node, status);
+        troubles.onStatus(node, nowMillis);
+        shares.review(node, nowMillis);
+    }
+
+    /** The nodes that one node cannot reach at present. */
+    public void onComplaints(String name, List<String> unreachable) {
+        NodeState node = living(name);
+        if (node != null)
+            troubles.onComplaints(
+                    node,
+                    unreachable.stream()
+                            .filter(state.nodes::containsKey)
+                            .map(state::node)
+                            .toList());
+    }
+
+    /** See {@link io.sluice.cluster.ClusterAdmin#move}. */
+    public void move(ShardId id, String from, String to) {
+        ShardState shard = state.shards.get(id);
+        if (shard == null) throw SluiceException.illegalArgument("no such shard: " + id);
+        Moves.pin(shard, state.node(from), state.node(to));
+        state.touch(shard);
+    }
+
+    /** Whether the shard's goal already is what that move would make it. */
+    public boolean hasMove(ShardId id, String from, String to) {
+        ShardState shard = state.shards.get(id);
+        return shard != null && Moves.isPinned(shard, state.node(from), state.node(to));
+    }
+
+    public void drain(String name, boolean draining) {
+        NodeState node = state.node(name);
+        node.draining = draining;
+        touch(node);
+        if (draining && node.group != null) node.group.unseat(node);
+        regroupSoon();
+    }
+
+    /** Returns what has changed since the last plan, or null if nothing has. */
+    public @Nullable LayoutDelta plan(long nowMillis) {
+        troubles.judge(state.nodes.values(), nowMillis).forEach(this::touch);
+        removeLongAbsent(nowMillis);
+        if (!waitsForDisks(nowMillis)) {
+            if (nowMillis >= regroupAtMillis) regroup(nowMillis);
+            sweep(nowMillis);
+            advance(nowMillis);
+        }
+        if (releaseLeavers(nowMillis)) advance(nowMillis);
+        return publish();
+    }
+
+    private @Nullable NodeState living(String name) {
+        NodeState node = state.nodes.get(name);
+        return node != null && node.alive ? node : null;
+    }
+
+    private void touch(NodeState node) {
+        state.touch(node);
+        touchedNodes.add(node.name);
+    }
+
+    private void regroupSoon() {
+        regroupAtMillis = Long.MIN_VALUE;
+    }
+
+    private void removeLongAbsent(long nowMillis) {
+        for (NodeState node : absences.giveUp(state.nodes.size(), nowMillis)) {
+            touch(node);
+            state.remove(node);
+            shares.forget(node);
+            regroupSoon();
+        }
+    }
+
+    private boolean waitsForDisks(long nowMillis) {
+        if (!coldStart) return false;
+        if (state.shards.isEmpty()) return true;
+        Map<ShardId, Integer> found = new HashMap<>();
+        state.nodes.values().forEach(node -> node.stored.forEach(id -> found.merge(id, 1, Integer::sum)));
+        coldStart = nowMillis - lastJoinMillis < JOIN_WAIT_MILLIS
+                && state.shards.values().stream()
+                        .anyMatch(shard -> found.getOrDefault(shard.id, 0) <= shard.wantedReplicas);
+        return coldStart;
+    }
+
+    private void regroup(long nowMillis) {
+        regroupAtMillis = nowMillis + REGROUP_EVERY_MILLIS;
+        // The first index deals the nodes afresh, so there is no need to as each one joins.
+        if (state.shards.isEmpty()) return;
+        touchedNodes.addAll(state.nodes.keySet());
+        boolean placed =
+                state.shards.values().stream().anyMatch(shard -> !shard.goal().isEmpty());
+        List<NodeState> nodes = state.nodes.values().stream()
+                .filter(node -> !node.draining && (placed || node.alive))
+                .toList();
+        if (placed) state.groups.seat(nodes);
+        else state.groups.seatAfresh(nodes, state.shards.keySet());
+        Collection<Group> groups = state.groups.all();
+        groups.stream().filter(group -> group.stale).forEach(group -> group.electWriter(nowMillis));
+        state.shards.values().stream().filter(shard -> shard.home == null).forEach(shard -> Homes.house(shard, groups));
+        Homes.balance(groups);
+    }
+
+    /** Some causes of drift send no event, such as a disk that has room again. So each plan looks at one more group. */
+    private void sweep(long nowMillis) {
+        Group group = state.groups.after(lastSweptGroup);
+        if (group == null) return;
+        lastSweptGroup = group.id;
+        group.shards.forEach(shard -> shard.forgiveBy(nowMillis));
+        group.stale = true;
+    }
+
+    private void advance(long nowMillis) {
+        for (Group group : state.groups.all()) {
+            if (!group.stale) continue;
+            group.stale = false;
+            group.electWriter(nowMillis);
+            group.members.forEach(node -> touchedNodes.add(node.name));
+            Goals.update(group, state.nodes.values());
+            state.unsettled.addAll(group.shards);
+        }
+        state.unsettled.removeIf(shard -> advance(shard, nowMillis));
+    }
+
+    /** Returns whether the shard has settled. */
+    private boolean advance(ShardState shard, long nowMillis) {
+
+        PrimarySteps.advance(shard, nowMillis);
+
+        copySteps.advance(shard, state.nodes.size(), nowMillis);
+        Assignment assignment = shard.toAssignment();
+        if (assignment.equals(layout.shards().get(shard.id))) {
+            shardChanges.remove(shard.id);
+        } else {
+            shardChanges.put(shard.id, Optional.of(assignment));
+            shard.copies().forEach(node -> shares.review(node, nowMillis));
+        }
+        return shard.isIn(PrimaryState.ACTIVE)
+                && shard.primary != null
+                && shard.isMeantToLead(shard.primary)
+                && shard.replicas.size() + 1 == shard.goal().size()
+                && shard.loading.stream().noneMatch(node -> node.alive)
+                && shard.goal().stream().allMatch(node -> node.alive ? node.serves(shard) : node.holds(shard));
+    }
+
+    private boolean releaseLeavers(long nowMillis) {
+        List<NodeState> done = leaving.stream()
+                .filter(node -> node.assigned.stream().noneMatch(shard -> stillNeeds(shard, node)))
+                .toList();
+        done.forEach(node -> onGone(node.name, nowMillis));
+        return !done.isEmpty();
+    }
+
+    private static boolean stillNeeds(ShardState shard, NodeState node) {
+        boolean hasTaker = !shard.goal().isEmpty() && shard.goal().getFirst().isPresent();
+        return node.equals(shard.releasing) || (node.equals(shard.primary) && hasTaker);
+    }
+
+    private @Nullable LayoutDelta publish() {
+        SortedMap<String, Optional<Member>> memberChanges = new TreeMap<>();
+        for (String name : touchedNodes) {
+            Member member = state.nodes.containsKey(name) ? state.node(name).toMember() : null;
+            if (!Objects.equals(member, layout.nodes().get(name))) memberChanges.put(name, Optional.ofNullable(member));
+        }
+        touchedNodes.clear();
+        if (layout.epoch() == epoch && memberChanges.isEmpty() && shardChanges.isEmpty()) return null;
+        Stamp next = new Stamp(epoch, layout.epoch() == epoch ? layout.version() + 1 : 1);
+        LayoutDelta delta =
+                new LayoutDelta(Stamp.of(layout), next, controller, memberChanges, new TreeMap<>(shardChanges));
+        shardChanges.clear();
+        layout = delta.applyTo(layout);
+        return delta;
+    }
+}

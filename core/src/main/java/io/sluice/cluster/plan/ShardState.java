@@ -1,0 +1,152 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.Layout.Pin;
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
+import io.sluice.id.ShardId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link Planner} knows about one shard. Its methods keep each node's lists of shards in step. */
+final class ShardState {
+    private static final long SHUN_MILLIS = 120_000;
+
+    final ShardId id;
+    int wantedReplicas;
+    long sizeBytes;
+    long highestTerm;
+
+    @Nullable
+    Group home;
+
+    Pin pin = Pin.NONE;
+    private List<NodeState> goal = List.of();
+    private final Map<NodeState, Long> shunnedUntilMillis = new HashMap<>();
+
+    @Nullable
+    NodeState primary;
+
+    long replacesTerm;
+    boolean handOver;
+    long orderedAtMillis;
+    /** How many troubled nodes have been relieved of its takeover since it was last active. */
+    int abandonedTakeovers;
+    /** No order is given before this, after a failure with nobody else to turn to. */
+    long retryAtMillis = Long.MIN_VALUE;
+    /** The old primary, until the new one is active after a hand-over. */
+    @Nullable
+    NodeState releasing;
+
+    final List<NodeState> replicas = new ArrayList<>();
+    final Set<NodeState> loading = new HashSet<>();
+    final Map<NodeState, CopyHealth> ailing = new HashMap<>();
+
+    ShardState(ShardId id, int wantedReplicas) {
+        this.id = id;
+        this.wantedReplicas = wantedReplicas;
+    }
+
+    /** The primary's node comes first. */
+    List<NodeState> goal() {
+        return goal;
+    }
+
+    void setGoal(List<NodeState> nodes) {
+        if (nodes.equals(goal)) return;
+        goal.forEach(node -> node.intended.remove(this));
+        goal = List.copyOf(nodes);
+        goal.forEach(node -> node.intended.add(this));
+    }
+
+    boolean isMeantToLead(NodeState node) {
+        return !goal.isEmpty() && goal.getFirst().equals(node);
+    }
+
+    List<NodeState> copies() {
+        List<NodeState> copies = new ArrayList<>(replicas);
+        if (primary != null) copies.addFirst(primary);
+        return copies;
+    }
+
+    /** The nodes that have a copy or are meant to. */
+    List<NodeState> involved() {
+        return Stream.concat(goal.stream(), copies().stream()).distinct().toList();
+    }
+
+    /** The old primary stays, as a replica. */
+    void setPrimary(@Nullable NodeState node) {
+        if (Objects.equals(node, primary)) return;
+        if (primary != null) addReplica(primary);
+        primary = node;
+        if (node == null) return;
+        replicas.remove(node);
+        loading.remove(node);
+        node.assigned.add(this);
+    }
+
+    void addReplica(NodeState node) {
+        if (!node.keepsUpWith(this)) loading.add(node);
+        replicas.add(node);
+        node.assigned.add(this);
+    }
+
+    void dropCopy(NodeState node) {
+        if (node.equals(primary)) primary = null;
+        replicas.remove(node);
+        loading.remove(node);
+        ailing.remove(node);
+        node.assigned.remove(this);
+    }
+
+    void moveHome(@Nullable Group group) {
+        if (home != null) home.remove(this);
+        home = group;
+        if (group != null) group.add(this);
+    }
+
+    @Nullable
+    PrimaryStatus statusOn(@Nullable NodeState node) {
+        return node == null ? null : node.primaries.get(id);
+    }
+
+    boolean isIn(PrimaryState state) {
+        PrimaryStatus status = statusOn(primary);
+        return status != null && status.state() == state;
+    }
+
+    /** For a while, the node is this shard's last choice. */
+    void shun(NodeState node, long nowMillis) {
+        shunnedUntilMillis.put(node, nowMillis + SHUN_MILLIS);
+        if (home != null) home.stale = true;
+    }
+
+    boolean shuns(NodeState node) {
+        return shunnedUntilMillis.containsKey(node);
+    }
+
+    void forgiveBy(long nowMillis) {
+        shunnedUntilMillis.values().removeIf(until -> until <= nowMillis);
+    }
+
+    Layout.Assignment toAssignment() {
+        return new Layout.Assignment(
+                primary == null ? null : primary.name,
+                replacesTerm,
+                handOver,
+                names(replicas.stream()),
+                names(replicas.stream().filter(loading::contains)),
+                new Layout.Goal(home == null ? 0 : home.id, wantedReplicas, names(goal.stream()), pin));
+    }
+
+    private static List<String> names(Stream<NodeState> nodes) {
+        return nodes.map(node -> node.name).toList();
+    }
+}

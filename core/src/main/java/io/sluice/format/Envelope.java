@@ -1,0 +1,60 @@
+package io.sluice.format;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/** The frame of every stored object: "SL", a letter for its kind, its format version, the body, and a CRC-32C. */
+public enum Envelope {
+    CATALOG('C'),
+    OWNER('O'),
+    HEAD('H'),
+    LOG('L'),
+    MANIFEST('M'),
+    BUNDLE('B');
+
+    private static final int VERSION = 1;
+    private static final int HEADER_BYTES = 4;
+
+    private final char letter;
+
+    Envelope(char letter) {
+        this.letter = letter;
+    }
+
+    public byte[] wrap(Consumer<Encoder> body) {
+        Encoder out = new Encoder().fixedInt(header());
+        body.accept(out);
+        byte[] bytes = out.fixedInt(0).toBytes();
+        int end = bytes.length - Integer.BYTES;
+        ByteBuffer.wrap(bytes).putInt(end, checksum(bytes, end));
+        return bytes;
+    }
+
+    public Decoder unwrap(byte[] bytes) {
+        int end = bytes.length - Integer.BYTES;
+        String kind = name().toLowerCase(Locale.ROOT);
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        if (end < HEADER_BYTES || buffer.getInt(0) >>> 8 != header() >>> 8) {
+            throw new CorruptDataException("the object is not a Sluice " + kind);
+        }
+        Decoder.requireFormat(Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]), VERSION, kind);
+        if (buffer.getInt(end) != checksum(bytes, end))
+            throw new CorruptDataException("the " + kind + " fails its checksum");
+        return new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES);
+    }
+
+    private int header() {
+        return 'S' << 24 | 'L' << 16 | letter << 8 | VERSION;
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}

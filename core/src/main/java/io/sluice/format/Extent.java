@@ -1,0 +1,30 @@
+package io.sluice.format;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+
+/** A range of bytes in one object. */
+public record Extent(String key, long offset, long length) {
+    public Extent {
+        if (offset < 0 || length < 0 || offset + length < 0) {
+            throw new CorruptDataException("not a range of " + key + ": " + length + " bytes at " + offset);
+        }
+    }
+
+    public long end() {
+        return offset + length;
+    }
+
+    public boolean contains(Extent other) {
+        return key.equals(other.key) && offset <= other.offset && other.end() <= end();
+    }
+
+    static Extent readFrom(Decoder in) {
+        return new Extent(in.string(), in.number(), in.number());
+    }
+
+    void writeTo(Encoder out) {
+        out.string(key).number(offset).number(length);
+    }
+}

@@ -1,0 +1,98 @@
+package io.sluice.format;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.id.ShardId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one writer has published. A checkpoint is published at the instant a head that names it is stored, and the
+ * writer is deposed at the instant its head is sealed.
+ *
+ * @param counter rises with each write, so that no two versions have the same bytes or ETag
+ * @param logStart every record in an earlier slot is in one of these checkpoints
+ * @param logEnd the slot of the log's seal, noted before the log is removed; otherwise {@link #LOG_OPEN}
+ */
+public record Head(String writer, long counter, boolean sealed, long logStart, long logEnd, List<Entry> entries) {
+    public static final long LOG_OPEN = -1;
+
+    /**
+     * One shard, in the term of its checkpoint.
+     *
+     * @param released the checkpoint is final, and anybody may claim the shard without sealing this writer
+     * @param settled no copy still needs a pack or log of an earlier term
+     * @param copies the nodes that may serve the shard
+     * @param leaving nodes dropped from {@code copies} so lately that they may still be serving
+     * @param merges merged segments that a later checkpoint will use, each as its files in one object
+     */
+    public record Entry(
+            ShardId shard,
+            Pointer checkpoint,
+            boolean released,
+            boolean settled,
+            List<String> copies,
+            List<String> leaving,
+            List<List<StoredFile>> merges) {
+
+        public long term() {
+            return checkpoint.id().term();
+        }
+
+        private static Entry readFrom(Decoder in) {
+            return new Entry(
+                    ShardId.readFrom(in),
+                    Pointer.readFrom(in),
+                    in.flag(),
+                    in.flag(),
+                    in.strings(),
+                    in.strings(),
+                    in.list(StoredFile::readAll));
+        }
+
+        private void writeTo(Encoder out) {
+            shard.writeTo(out);
+            checkpoint.writeTo(out);
+            out.flag(released).flag(settled).strings(copies).strings(leaving).list(merges, StoredFile::writeAll);
+        }
+    }
+
+    public static Head empty(String writer) {
+        return new Head(writer, 0, false, 0, LOG_OPEN, List.of());
+    }
+
+    public @Nullable Entry entry(ShardId shard) {
+        for (Entry entry : entries) {
+            if (entry.shard().equals(shard)) return entry;
+        }
+        return null;
+    }
+
+    /** The shard's entry if it is of that term. A shard can return to an earlier writer, whose old entry is void. */
+    public @Nullable Entry entry(ShardId shard, long term) {
+        Entry entry = entry(shard);
+        return entry != null && entry.term() == term ? entry : null;
+    }
+
+    public Head next(long nextLogStart, List<Entry> nextEntries) {
+        return new Head(writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries);
+    }
+
+    public Head seal(long nextLogEnd) {
+        return new Head(writer, counter + 1, true, logStart, nextLogEnd, entries);
+    }
+
+    public byte[] encode() {
+        return Envelope.HEAD.wrap(out -> out.string(writer)
+                .number(counter)
+                .flag(sealed)
+                .number(logStart)
+                .number(logEnd + 1)
+                .list(entries, Entry::writeTo));
+    }
+
+    public static Head decode(byte[] bytes) {
+        Decoder in = Envelope.HEAD.unwrap(bytes);
+        return new Head(in.string(), in.number(), in.flag(), in.number(), in.number() - 1, in.list(Entry::readFrom));
+    }
+}

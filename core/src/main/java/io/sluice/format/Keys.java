@@ -1,0 +1,87 @@
+package io.sluice.format;
+
+import io.sluice.id.ShardId;
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The names of objects in the bucket. No text from a user is part of any. */
+public final class Keys {
+    public static final String CATALOG = "catalog";
+    public static final String WRITERS = "writers/";
+    public static final String SHARDS = "shards/";
+
+    private static final Pattern OF_WRITER = Pattern.compile("writers/([^/]+)/(?:head|(log|packs)/(\\d{1,18}))");
+    private static final Pattern OF_SHARD =
+            Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/segments/(\\d{1,18})-\\d+");
+
+    private Keys() {}
+
+    public enum Kind {
+        HEAD,
+        LOG,
+        PACK
+    }
+
+    /** A key under {@code writers/}. A head's number is 0. */
+    public record WriterKey(String writer, Kind kind, long number) {}
+
+    /** A key under a shard's {@code segments/}, with the term that wrote it. */
+    public record SegmentKey(ShardId shard, long term) {}
+
+    public static String owner(ShardId shard) {
+        return SHARDS + shard + "/owner";
+    }
+
+    public static String segments(ShardId shard) {
+        return SHARDS + shard + "/segments/";
+    }
+
+    public static String segment(ShardId shard, long term, long number) {
+        return segments(shard) + term + "-" + number;
+    }
+
+    public static String writer(String writer) {
+        return WRITERS + writer + "/";
+    }
+
+    public static String head(String writer) {
+        return writer(writer) + "head";
+    }
+
+    public static String log(String writer, long slot) {
+        return writer(writer) + "log/" + slot;
+    }
+
+    public static String pack(String writer, long number) {
+        return writer(writer) + "packs/" + number;
+    }
+
+    public static @Nullable WriterKey parseWriterKey(String key) {
+        Matcher match = OF_WRITER.matcher(key);
+        if (!match.matches()) return null;
+        if (match.group(2) == null) return new WriterKey(match.group(1), Kind.HEAD, 0);
+        return new WriterKey(
+                match.group(1), match.group(2).equals("log") ? Kind.LOG : Kind.PACK, Long.parseLong(match.group(3)));
+    }
+
+    public static @Nullable SegmentKey parseSegmentKey(String key) {
+        Matcher match = OF_SHARD.matcher(key);
+        return match.matches() ? new SegmentKey(ShardId.parse(match.group(1)), Long.parseLong(match.group(2))) : null;
+    }
+
+    public static boolean isPack(String key) {
+        return key.startsWith(WRITERS);
+    }
+
+    /** A new writer's id: its node's name and 64 random bits. */
+    public static String newWriterId(String node, RandomGenerator random) {
+        return node + "-" + HexFormat.of().toHexDigits(random.nextLong());
+    }
+
+    public static String nodeOf(String writer) {
+        return writer.substring(0, Math.max(0, writer.lastIndexOf('-')));
+    }
+}

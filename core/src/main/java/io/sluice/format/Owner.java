@@ -1,0 +1,60 @@
+package io.sluice.format;
+
+import io.sluice.binary.Decoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who holds a shard in its current term, and what that term starts from.
+ *
+ * @param writer {@link #TOMBSTONE} once the index is deleted; that record is final
+ */
+public record Owner(long term, String writer, Base base) {
+    public static final String TOMBSTONE = "";
+
+    /**
+     * The shard as the last publishing term left it.
+     *
+     * @param checkpoint null if nothing was ever published
+     * @param log the slots to replay on top of the checkpoint, or null after a release
+     * @param copies as in that checkpoint's head entry, and so is {@code leaving}
+     */
+    public record Base(
+            @Nullable Pointer checkpoint, @Nullable LogRange log, List<String> copies, List<String> leaving) {
+        public static final Base EMPTY = new Base(null, null, List.of(), List.of());
+
+        public static Base of(Head.Entry entry, @Nullable LogRange log) {
+            return new Base(entry.checkpoint(), log, entry.copies(), entry.leaving());
+        }
+    }
+
+    /** The slots from {@code from} up to the seal at {@code to}. */
+    public record LogRange(String writer, long from, long to) {}
+
+    public boolean isTombstone() {
+        return writer.equals(TOMBSTONE);
+    }
+
+    public byte[] encode() {
+        return Envelope.OWNER.wrap(out -> out.number(term)
+                .string(writer)
+                .optional(base.checkpoint, Pointer::writeTo)
+                .optional(
+                        base.log,
+                        (log, _) -> out.string(log.writer).number(log.from).number(log.to))
+                .strings(base.copies)
+                .strings(base.leaving));
+    }
+
+    public static Owner decode(byte[] bytes) {
+        Decoder in = Envelope.OWNER.unwrap(bytes);
+        return new Owner(
+                in.number(),
+                in.string(),
+                new Base(
+                        in.optional(Pointer::readFrom),
+                        in.optional(_ -> new LogRange(in.string(), in.number(), in.number())),
+                        in.strings(),
+                        in.strings()));
+    }
+}

@@ -1,0 +1,32 @@
+package io.sluice.format;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Requests;
+import io.sluice.id.ShardId;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A value read from the bucket, with the ETag that a write must name to replace it. */
+public record Stored<T>(T value, String etag) {
+    /** The shard's owner record, or null if the shard never had a primary. */
+    public static @Nullable Stored<Owner> owner(Requests requests, ShardId shard) {
+        BlobStore.Blob blob = requests.get(Keys.owner(shard));
+        return blob == null ? null : of(blob, Owner::decode);
+    }
+
+    /** A head exists before anything names its writer, and is never deleted. */
+    public static Stored<Head> head(Requests requests, String writer) {
+        BlobStore.Blob blob = requests.get(Keys.head(writer));
+        if (blob == null) throw new CorruptDataException(Keys.head(writer) + " is missing from the bucket");
+        return of(blob, Head::decode);
+    }
+
+    public static <T> Stored<T> of(BlobStore.Blob blob, Function<byte[], T> decoder) {
+        return new Stored<>(decoder.apply(blob.bytes()), blob.etag());
+    }
+
+    public BlobStore.Condition unchanged() {
+        return new BlobStore.Condition.Matches(etag);
+    }
+}

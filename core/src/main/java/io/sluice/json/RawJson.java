@@ -1,0 +1,154 @@
+package io.sluice.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * One JSON value, as a slice of UTF-8 bytes. Taking values apart and joining them again leaves every number and string
+ * exactly as the client wrote it, and decodes nothing but names.
+ */
+public final class RawJson {
+    private final byte[] bytes;
+    private final int start;
+    private final int end;
+
+    private RawJson(byte[] bytes, int start, int end) {
+        this.bytes = bytes;
+        this.start = start;
+        this.end = end;
+    }
+
+    public static RawJson of(byte[] bytes) {
+        return of(bytes, 0, bytes.length);
+    }
+
+    /** Drops a byte order mark, and the white space around the value. It does not check the value. */
+    public static RawJson of(byte[] bytes, int from, int to) {
+        boolean marked = to - from >= 3
+                && bytes[from] == (byte) 0xEF
+                && bytes[from + 1] == (byte) 0xBB
+                && bytes[from + 2] == (byte) 0xBF;
+        int start = marked ? from + 3 : from;
+        int end = to;
+        while (start < end && isSpace(bytes[start])) start++;
+        while (start < end && isSpace(bytes[end - 1])) end--;
+        return new RawJson(bytes, start, end);
+    }
+
+    public static RawJson object(Map<String, RawJson> members) {
+        Joiner out = new Joiner('{');
+        members.forEach((name, value) -> {
+            out.next().write('"');
+            out.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(name));
+            out.write('"');
+            out.write(':');
+            out.write(value.bytes, value.start, value.length());
+        });
+        return out.end('}');
+    }
+
+    public static RawJson array(List<RawJson> elements) {
+        Joiner out = new Joiner('[');
+        for (RawJson value : elements) out.next().write(value.bytes, value.start, value.length());
+        return out.end(']');
+    }
+
+    public int length() {
+        return end - start;
+    }
+
+    public boolean isObject() {
+        // Jackson would take a zero in second place to mean UTF-16.
+        return length() >= 2 && bytes[start] == '{' && bytes[start + 1] != 0;
+    }
+
+    public boolean isArray() {
+        return length() >= 2 && bytes[start] == '[' && bytes[start + 1] != 0;
+    }
+
+    /** An object's members in order, in a map that the caller may change. What is malformed becomes a 400. */
+    public Map<String, RawJson> members() {
+        if (!isObject()) throw SluiceException.parsing("expected a JSON object");
+        Map<String, RawJson> members = new LinkedHashMap<>();
+        split(members::put);
+        return members;
+    }
+
+    public List<RawJson> elements() {
+        if (!isArray()) throw SluiceException.parsing("expected a JSON array");
+        List<RawJson> elements = new ArrayList<>();
+        split((_, value) -> elements.add(value));
+        return elements;
+    }
+
+    public JsonNode tree() {
+        return Json.parse(toBytes());
+    }
+
+    /** The caller must not change the result. */
+    public byte[] toBytes() {
+        return length() == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, end);
+    }
+
+    public boolean sameBytes(RawJson other) {
+        return Arrays.equals(bytes, start, end, other.bytes, other.start, other.end);
+    }
+
+    @Override
+    public String toString() {
+        return new String(bytes, start, length(), StandardCharsets.UTF_8);
+    }
+
+    private void split(BiConsumer<String, RawJson> parts) {
+        try (JsonParser parser = Json.MAPPER.createParser(bytes, start, length())) {
+            parser.nextToken();
+            for (JsonToken token = parser.nextValue(); !token.isStructEnd(); token = parser.nextValue()) {
+                String name = parser.currentName();
+                int from = start + (int) parser.currentTokenLocation().getByteOffset();
+                parser.skipChildren().finishToken();
+                parts.accept(
+                        name,
+                        new RawJson(
+                                bytes,
+                                from,
+                                start + (int) parser.currentLocation().getByteOffset()));
+            }
+            if (parser.nextToken() != null) throw SluiceException.parsing("malformed JSON: text follows the value");
+        } catch (IOException e) {
+            throw Json.malformed(e);
+        }
+    }
+
+    private static boolean isSpace(byte b) {
+        return b == ' ' || b == '\n' || b == '\r' || b == '\t';
+    }
+
+    private static final class Joiner extends ByteArrayOutputStream {
+        Joiner(char open) {
+            super(512);
+            write(open);
+        }
+
+        Joiner next() {
+            if (size() > 1) write(',');
+            return this;
+        }
+
+        RawJson end(char close) {
+            write(close);
+            return new RawJson(buf, 0, count);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package io.sluice.replication;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Manifest;
+import io.sluice.format.Owner;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.replication.follow.Copy;
+import io.sluice.replication.follow.Follower;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.publish.Claim;
+import io.sluice.replication.publish.Tenure;
+import io.sluice.replication.publish.Writer;
+import io.sluice.replication.takeover.Takeover;
+import io.sluice.runtime.Changes;
+import io.sluice.runtime.Fibers;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's attempt to hold one shard as primary: the takeover, then the tenure. */
+final class PrimaryRole implements Takeover.Order {
+    private static final Logger LOG = LoggerFactory.getLogger(PrimaryRole.class);
+    private static final long COPY_POLL_MILLIS = 50;
+    private static final long RETRY_MILLIS = 200;
+
+    /** Long enough for the controller to see the failure and choose another node. */
+    private static final long FAILED_MILLIS = 5_000;
+
+    private final NodeContext node;
+    private final ShardId shard;
+    private final Follower follower;
+    private final Takeover takeover;
+    private final Supplier<Writer> writers;
+    private final Changes layouts;
+    private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
+    private long highestTerm;
+    private @Nullable Tenure tenure;
+    private @Nullable Writer claimant;
+
+    PrimaryRole(NodeContext node, ShardId shard, Follower follower, Takeover takeover, Supplier<Writer> writers) {
+        this.node = node;
+        this.shard = shard;
+        this.follower = follower;
+        this.takeover = takeover;
+        this.writers = writers;
+        this.layouts = new Changes(node.fibers());
+    }
+
+    /** Returns when the layout names another node and the shard has been let go. */
+    void run() {
+        while (order() != null) {
+            if (orderIsVoid()) {
+                enter(NodeStatus.PrimaryState.ORDER_VOID);
+                layouts.await(() -> order() == null || !orderIsVoid(), Fibers.FOREVER);
+                continue;
+            }
+            enter(NodeStatus.PrimaryState.TAKING_OVER);
+            try {
+                takeAndHold();
+            } catch (CancellationException e) {
+                LOG.info("stopped taking {}: {}", shard, e.getMessage());
+                if (order() != null && !orderIsVoid()) node.fibers().sleep(RETRY_MILLIS);
+            } catch (RuntimeException e) {
+                LOG.error("cannot hold {}", shard, e);
+                enter(NodeStatus.PrimaryState.FAILED);
+                layouts.await(() -> order() == null, FAILED_MILLIS);
+            }
+        }
+    }
+
+    void onLayout() {
+        if (tenure != null && order() == null) tenure.release();
+        layouts.announce();
+    }
+
+    NodeStatus.PrimaryStatus status() {
+        return tenure != null
+                ? tenure.status()
+                : new NodeStatus.PrimaryStatus(shard, state, highestTerm, CheckpointId.NONE, 0);
+    }
+
+    @Override
+    public void check(long ownerTerm) {
+        highestTerm = Math.max(highestTerm, ownerTerm);
+        if (order() == null || orderIsVoid())
+            throw new CancellationException("the order does not stand against term " + ownerTerm);
+    }
+
+    @Override
+    public boolean awaitsRelease() {
+        Layout.Assignment order = order();
+        return order != null && order.handOver();
+    }
+
+    @Override
+    public void awaitNews(long millis) {
+        copy().awaitRelease(highestTerm, millis);
+    }
+
+    private void takeAndHold() {
+        CompletableFuture<Writer> starting = node.fibers().supply(writers);
+        Takeover.Won won = takeover.claim(
+                shard,
+                () -> {
+                    node.fibers().await(starting);
+                    claimant = writers.get();
+                    return claimant.id();
+                },
+                this);
+        Owner owner = won.owner().value();
+        highestTerm = owner.term();
+        if (owner.isTombstone()) throw new CancellationException("its index is deleted");
+        LOG.info(
+                "claimed {} in term {} with {} log records to replay",
+                shard,
+                owner.term(),
+                won.records().size());
+        if (!loadAndHold(owner, won.records())) takeover.retireUnopened(shard, won.owner());
+    }
+
+    /** Returns false if the index was deleted before the primary opened. */
+    private boolean loadAndHold(Owner owner, List<byte[]> records) {
+        Copy copy = copy();
+        Manifest base;
+        try {
+            base = copy.prepareForPromotion(owner.base().checkpoint(), () -> order() != null);
+        } catch (RuntimeException e) {
+            if (node.host().isDeleted(shard)) return false;
+            throw e;
+        }
+        try {
+            return Objects.requireNonNull(claimant)
+                    .hold(new Claim(shard, owner.term(), owner.base(), base, copy.storage(), records), opened -> {
+                        tenure = opened;
+                        onLayout();
+                    });
+        } finally {
+            tenure = null;
+        }
+    }
+
+    /** A role keeps its copy open, but an earlier copy of the shard may still be closing. */
+    private Copy copy() {
+        Copy copy;
+        while ((copy = follower.copy(shard)) == null) node.fibers().sleep(COPY_POLL_MILLIS);
+        return copy;
+    }
+
+    private Layout.@Nullable Assignment order() {
+        Layout.Assignment assignment = node.assignment(shard);
+        return assignment != null && node.name().equals(assignment.primary()) ? assignment : null;
+    }
+
+    private boolean orderIsVoid() {
+        Layout.Assignment order = order();
+        return order != null && highestTerm > order.replacesTerm();
+    }
+
+    private void enter(NodeStatus.PrimaryState next) {
+        state = next;
+        node.statusChanged().run();
+    }
+}

@@ -1,0 +1,130 @@
+package io.sluice.replication;
+
+import io.sluice.binary.Encoder;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.id.ShardId;
+import io.sluice.replication.follow.Copy;
+import io.sluice.replication.follow.Follower;
+import io.sluice.replication.message.Messages;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.publish.Writer;
+import io.sluice.replication.publish.WriterFigures;
+import io.sluice.replication.takeover.Takeover;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** One node's replication: it opens the copies and takes the primaries that the layout names. For fibers only. */
+public final class Replication {
+    private final NodeContext node;
+    private final Follower follower;
+    private final Takeover takeover;
+    private final SortedMap<ShardId, PrimaryRole> roles = new TreeMap<>();
+    private @Nullable CompletableFuture<Writer> writer;
+    private WriterFigures earlierWriters = WriterFigures.NONE;
+
+    public Replication(NodeContext node) {
+        this.node = node;
+        this.follower = new Follower(node, this::onSealed);
+        this.takeover = new Takeover(node.fibers(), node.bucket());
+    }
+
+    public void start() {
+        follower.start();
+        node.transport()
+                .register(
+                        Messages.WRITER_ID,
+                        (_, _) -> node.fibers().supply(() -> {
+                            Writer running = runningWriter();
+                            return new Encoder()
+                                    .string(running == null ? "" : running.id())
+                                    .toBytes();
+                        }));
+        node.cluster().onChange(_ -> node.fibers().start(this::followLayout));
+        followLayout();
+    }
+
+    /** The shard's copy on this node, if it has one. Any thread may call it. */
+    public @Nullable Copy copy(ShardId shard) {
+        return follower.copy(shard);
+    }
+
+    public List<NodeStatus.CopyStatus> copies() {
+        return follower.status();
+    }
+
+    public List<NodeStatus.PrimaryStatus> primaries() {
+        return roles.values().stream().map(PrimaryRole::status).toList();
+    }
+
+    public WriterFigures writerFigures() {
+        Writer last = lastWriter();
+        return last == null ? earlierWriters : last.figures().after(earlierWriters);
+    }
+
+    /** Whether a copy of the shard is open or still closing. Any thread may call it. */
+    public boolean usesFolder(ShardId shard) {
+        return follower.has(shard);
+    }
+
+    /** Starts a copy again whose files went bad. It checks what is left, and serves nothing until it has caught up. */
+    public void reopen(ShardId shard) {
+        follower.reopen(shard);
+    }
+
+    private void followLayout() {
+        Layout layout = node.cluster().layout();
+
+        SortedSet<ShardId> copies = new TreeSet<>(roles.keySet());
+        layout.shards().forEach((shard, assignment) -> {
+            boolean primary = node.name().equals(assignment.primary());
+            if (primary || assignment.replicas().contains(node.name())) copies.add(shard);
+            if (primary && !roles.containsKey(shard)) startRole(shard);
+        });
+        follower.keep(copies);
+        roles.values().forEach(PrimaryRole::onLayout);
+        Writer running = runningWriter();
+        if (running != null) running.onLayout();
+    }
+
+    private void startRole(ShardId shard) {
+        PrimaryRole role = new PrimaryRole(node, shard, follower, takeover, this::writer);
+        roles.put(shard, role);
+        node.fibers().start(() -> {
+            role.run();
+            roles.remove(shard);
+            followLayout();
+            node.statusChanged().run();
+        });
+    }
+
+    /** The running writer, or a new one. */
+    private Writer writer() {
+        if (writer == null || (writer.isDone() && runningWriter() == null)) {
+            earlierWriters = writerFigures();
+            writer = node.fibers().supply(() -> Writer.create(node, follower::onPublishedHere));
+        }
+        return node.fibers().await(writer);
+    }
+
+    private @Nullable Writer lastWriter() {
+        return writer == null || writer.state() != Future.State.SUCCESS ? null : writer.resultNow();
+    }
+
+    private @Nullable Writer runningWriter() {
+        Writer created = lastWriter();
+        return created != null && created.running() ? created : null;
+    }
+
+    /** An idle writer makes no request that could meet its seal, so it learns of it from this node's copies. */
+    private void onSealed(String sealed) {
+        Writer running = runningWriter();
+        if (running != null && running.id().equals(sealed)) running.onSealed("head");
+    }
+}

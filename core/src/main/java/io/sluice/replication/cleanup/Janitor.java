@@ -1,0 +1,141 @@
+package io.sluice.replication.cleanup;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.Owner;
+import io.sluice.format.Stored;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.Messages;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.Seals;
+import io.sluice.replication.takeover.Succession;
+import io.sluice.runtime.Fibers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Removes the packs and logs of dead writers, and the objects of deleted shards. Heads, seals and owners stay. */
+public final class Janitor {
+    private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
+
+    private final NodeContext node;
+    private final Requests requests;
+    private final Seals seals;
+
+    /** The slot of the log's seal, for each writer that nobody needs any more. */
+    private final Map<String, Long> finished = new HashMap<>();
+
+    private Set<String> suspects = Set.of();
+
+    public Janitor(NodeContext node) {
+        this.node = node;
+        this.requests = node.bucket().requests(Priority.CLEANUP, () -> true);
+        this.seals = new Seals(node.fibers(), requests);
+    }
+
+    /** {@code inCatalog} only saves requests: a shard's objects go only if its owner record is the tombstone. */
+    public void sweep(Predicate<ShardId> inCatalog) {
+        try {
+            sweepWriters();
+            sweepDeletedShards(inCatalog);
+        } catch (CorruptDataException | BlobException e) {
+            LOG.error("cleanup stopped early: {}", e.getMessage());
+        }
+    }
+
+    private void sweepWriters() {
+        SortedMap<String, List<String>> keysByWriter = new TreeMap<>();
+        for (String key : requests.list(Keys.WRITERS)) {
+            Keys.WriterKey parsed = Keys.parseWriterKey(key);
+            if (parsed != null)
+                keysByWriter
+                        .computeIfAbsent(parsed.writer(), _ -> new ArrayList<>())
+                        .add(key);
+        }
+        Set<String> notRunning = notRunning(keysByWriter.keySet().stream()
+                .filter(writer -> !finished.containsKey(writer))
+                .toList());
+        Succession succession = new Succession(requests);
+        List<String> garbage = new ArrayList<>();
+        keysByWriter.forEach((writer, keys) -> {
+            try {
+                if (notRunning.contains(writer)) finishIfUnneeded(writer, succession);
+            } catch (CorruptDataException e) {
+                LOG.error("cannot clean up after writer {}: {}", writer, e.getMessage());
+            }
+            Long sealSlot = finished.get(writer);
+            if (sealSlot == null) return;
+            keys.stream()
+                    .filter(key -> !key.equals(Keys.head(writer)) && !key.equals(Keys.log(writer, sealSlot)))
+                    .forEach(garbage::add);
+        });
+        suspects = notRunning;
+        requests.delete(garbage);
+    }
+
+    private Set<String> notRunning(List<String> writers) {
+        Map<String, CompletableFuture<byte[]>> asked = new HashMap<>();
+        writers.forEach(writer -> asked.computeIfAbsent(
+                Keys.nodeOf(writer),
+                name -> node.transport().call(name, Messages.WRITER_ID, Messages.EMPTY, Messages.TIMEOUT)));
+        Set<String> dead = new HashSet<>();
+        for (String writer : writers) {
+            CompletableFuture<byte[]> reply = Objects.requireNonNull(asked.get(Keys.nodeOf(writer)));
+            node.fibers().waitFor(reply, Fibers.FOREVER);
+            if (reply.isCompletedExceptionally()
+                    || !new Decoder(reply.join()).string().equals(writer)) dead.add(writer);
+        }
+        return dead;
+    }
+
+    private void finishIfUnneeded(String writer, Succession succession) {
+        Stored<Head> head = Stored.head(requests, writer);
+        if (!head.value().sealed()) {
+            // It died holding no shard, so no takeover will seal it. A mistake here only costs it a new id.
+            if (!suspects.contains(writer) || !unneeded(head.value(), succession)) return;
+            head = seals.sealHead(head);
+        }
+        // Judged on the sealed head, since the writer may have taken a shard just before the seal.
+        if (head.value().logEnd() != Head.LOG_OPEN || unneeded(head.value(), succession))
+            finished.put(writer, seals.recordLogEnd(head).logEnd());
+    }
+
+    private static boolean unneeded(Head head, Succession succession) {
+        return head.entries().stream().allMatch(entry -> succession.isOver(entry.shard(), entry.term()));
+    }
+
+    private void sweepDeletedShards(Predicate<ShardId> inCatalog) {
+        Map<ShardId, Boolean> deleted = new HashMap<>();
+        Predicate<String> ofDeletedShard = key -> {
+            Keys.SegmentKey segment = Keys.parseSegmentKey(key);
+            return segment != null
+                    && !inCatalog.test(segment.shard())
+                    && deleted.computeIfAbsent(segment.shard(), this::isRetired);
+        };
+        requests.delete(
+                requests.list(Keys.SHARDS).stream().filter(ofDeletedShard).toList());
+        requests.unfinishedUploads().stream()
+                .filter(upload -> ofDeletedShard.test(upload.key()))
+                .forEach(requests::abort);
+    }
+
+    private boolean isRetired(ShardId shard) {
+        Stored<Owner> owner = Stored.owner(requests, shard);
+        return owner != null && owner.value().isTombstone();
+    }
+}

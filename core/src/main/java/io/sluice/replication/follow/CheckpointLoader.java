@@ -1,0 +1,140 @@
+package io.sluice.replication.follow;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.Priority;
+import io.sluice.format.Manifest;
+import io.sluice.format.Pointer;
+import io.sluice.format.StoredFile;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.ShardStorage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Puts one checkpoint of one shard on the disk and into the reader, fetching only what is missing. */
+final class CheckpointLoader {
+    /** Enough to cover a few skipped checkpoints with no further request. */
+    private static final int MAX_SLICES = 4;
+
+    /** A serving copy fetches up to this much as urgent, which covers a short hiccup. */
+    private static final long URGENT_BYTES = 32L << 20;
+
+    private final NodeContext node;
+    private final ShardId shard;
+    private final ShardStorage storage;
+    private final Downloader downloader;
+    private final MergePrefetch merges;
+    private final NavigableMap<CheckpointId, Slice> slices = new TreeMap<>();
+    private CheckpointId loading = CheckpointId.NONE;
+    private long fetchedWhenDone;
+    private boolean mayHaveLeftovers = true;
+
+    CheckpointLoader(NodeContext node, ShardId shard, ShardStorage storage) {
+        this.node = node;
+        this.shard = shard;
+        this.storage = storage;
+        this.downloader = new Downloader(node, storage);
+        this.merges = new MergePrefetch(node, storage, downloader);
+    }
+
+    ShardStorage storage() {
+        return storage;
+    }
+
+    MergePrefetch merges() {
+        return merges;
+    }
+
+    boolean hasSlice(Pointer pointer) {
+        return slices.containsKey(pointer.id());
+    }
+
+    boolean hasRoomForSlice() {
+        return slices.size() < MAX_SLICES;
+    }
+
+    void addSlice(Slice slice) {
+        slices.put(slice.pointer().id(), slice);
+    }
+
+    void dropSlices() {
+        slices.clear();
+    }
+
+    /** The checkpoint that was last started on. */
+    CheckpointId loading() {
+        return loading;
+    }
+
+    long bytesFetched() {
+        return downloader.bytesFetched();
+    }
+
+    long bytesBehind() {
+        return Math.max(0, fetchedWhenDone - downloader.bytesFetched());
+    }
+
+    /** The pointer's slice has been added. */
+    Manifest readManifest(Pointer pointer) {
+        Slice slice = Objects.requireNonNull(slices.get(pointer.id()));
+        byte[] bytes = node.fibers().await(slice.requestBytes());
+        int from = slice.positionOf(pointer.manifest());
+        Manifest manifest = Manifest.decode(Arrays.copyOfRange(bytes, from, from + pointer.manifestLength()));
+        if (!manifest.shard().equals(shard) || !manifest.id().equals(pointer.id())) {
+            throw new CorruptDataException(
+                    pointer.manifest() + " is not the manifest of " + shard + " at " + pointer.id());
+        }
+        return manifest;
+    }
+
+    void load(Manifest manifest, boolean urgent, BooleanSupplier wanted) {
+        loading = manifest.id();
+        // What an earlier process or a failed load left may be just what keeps this checkpoint from fitting the disk.
+        if (mayHaveLeftovers) keepOnlyFilesOf(manifest);
+        mayHaveLeftovers = true;
+        List<StoredFile> missing = downloader.missing(manifest.files());
+        for (Slice slice : List.copyOf(slices.headMap(manifest.id(), true).values())) {
+            List<StoredFile> inSlice = missing.stream().filter(slice::holds).toList();
+            if (!inSlice.isEmpty()) downloader.unpack(inSlice, slice);
+            missing.removeAll(inSlice);
+        }
+        if (!missing.isEmpty()) {
+            merges.handOver(missing);
+            missing = downloader.missing(missing);
+            long bytes =
+                    missing.stream().mapToLong(stored -> stored.file().length()).sum();
+            fetchedWhenDone = downloader.bytesFetched() + bytes;
+            Priority priority =
+                    !urgent ? Priority.RECOVERY : bytes <= URGENT_BYTES ? Priority.URGENT : Priority.CATCH_UP;
+            downloader.fetch(missing, node.bucket().requests(priority, wanted));
+            fetchedWhenDone = 0;
+        }
+        node.fibers().perform(() -> {
+            node.host().requireMapping(shard, manifest.mappingVersion());
+            storage.serve(manifest.id(), manifest.snapshot());
+        });
+        slices.headMap(manifest.id(), true).clear();
+    }
+
+    /** Deletes the local files that neither the applied checkpoint nor a pending merge needs. */
+    void tidy(Manifest applied) {
+        merges.onApplied(applied.id());
+        keepOnlyFilesOf(applied);
+        mayHaveLeftovers = false;
+    }
+
+    private void keepOnlyFilesOf(Manifest manifest) {
+        Set<String> keep = Stream.concat(manifest.files().stream(), merges.files())
+                .map(stored -> stored.file().name())
+                .collect(Collectors.toSet());
+        node.fibers().perform(() -> storage.keepOnly(keep));
+    }
+}

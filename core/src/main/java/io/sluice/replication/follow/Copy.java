@@ -1,0 +1,287 @@
+package io.sluice.replication.follow;
+
+import io.sluice.blob.BlobException;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Head;
+import io.sluice.format.Manifest;
+import io.sluice.format.Pointer;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.CopyReport;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Changes;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import io.sluice.shard.Freshness;
+import io.sluice.shard.ShardStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard's searchable copy on this node. Its fiber applies the newest checkpoint that it has heard of, finishes
+ * that, and aims at the newest again. Any thread may call {@link #freshness} and {@link #storage}.
+ */
+public final class Copy {
+    private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
+    private static final long FIRST_RETRY_MILLIS = 100;
+    private static final long MAX_RETRY_MILLIS = 3_000;
+
+    /** One failure can be a race with the local primary's deletions. Several are the disk's. */
+    private static final int FAILURES_TO_REPORT = 3;
+
+    private final NodeContext node;
+    private final ShardId shard;
+    private final SliceFetcher sliceFetcher;
+    private final Source source = new Source();
+    private final Proofs proofs = new Proofs();
+    private final Changes changes;
+    private volatile @Nullable CheckpointLoader loader;
+    private volatile boolean open = true;
+    private @Nullable Pointer latest;
+    private @Nullable Manifest publishedHere;
+    private @Nullable Manifest applied;
+    private Head.@Nullable Entry followedEntry;
+    private long behindSince;
+    private boolean promoting;
+    private int failures;
+    private @Nullable String failure;
+
+    Copy(NodeContext node, ShardId shard, SliceFetcher sliceFetcher) {
+        this.node = node;
+        this.shard = shard;
+        this.sliceFetcher = sliceFetcher;
+        this.changes = new Changes(node.fibers());
+    }
+
+    public ShardId shard() {
+        return shard;
+    }
+
+    /** Null until it has applied a checkpoint that was read from the bucket since it was opened. */
+    public @Nullable Freshness freshness() {
+        Moment proven = proofs.proven();
+        return proven == null || !open ? null : proven::ageMillis;
+    }
+
+    /** Not null once {@link #freshness} is not. */
+    public ShardStorage storage() {
+        return Objects.requireNonNull(loader).storage();
+    }
+
+    /** Waits until it has that operation, and says whether it got there in time. */
+    public boolean awaitSeqNo(long seqNo, long millis) {
+        return changes.await(() -> applied != null && applied.maxSeqNo() >= seqNo, millis);
+    }
+
+    /** Waits for a hint that the shard's writer has released it in that term. */
+    public void awaitRelease(long term, long millis) {
+        changes.await(() -> source.released(term), millis);
+    }
+
+    /**
+     * Brings the disk to the base of a term that this node has claimed, and returns its manifest. Throws if the disk
+     * fails, or if a later checkpoint shows that the term is already over.
+     */
+    public @Nullable Manifest prepareForPromotion(@Nullable Pointer base, BooleanSupplier wanted) {
+        CheckpointId goal = base == null ? CheckpointId.NONE : base.id();
+        if (base != null) aimAt(base);
+        promoting = true;
+        failures = 0;
+        BooleanSupplier over =
+                () -> !open || failures >= FAILURES_TO_REPORT || (loader != null && !goal.isAfter(appliedId()));
+        boolean abandoned = false;
+        // A short load is finished even if the order falls, since a release then spares the writer a seal.
+        while (!abandoned && !changes.await(over, MAX_RETRY_MILLIS)) abandoned = !wanted.getAsBoolean();
+        promoting = false;
+        if (!open || abandoned) throw new CancellationException("the copy is no longer wanted as a primary");
+        if (loader == null || goal.isAfter(appliedId()))
+            throw new UncheckedIOException(new IOException("cannot load " + goal + ": " + failure));
+        if (appliedId().isAfter(goal)) throw new CancellationException("a later term has published");
+        return applied;
+    }
+
+    Source source() {
+        return source;
+    }
+
+    /** Most entries of a head are those of the head before it, and need wake nobody. */
+    void onEntry(Head head, Head.Entry entry) {
+        boolean known = entry.equals(source.entry());
+        source.onEntry(head, entry);
+        if (!known) aimAt(entry.checkpoint());
+    }
+
+    /** Learns of a published checkpoint. */
+    void aimAt(Pointer checkpoint) {
+        if (checkpoint.id().isAfter(latestId())) {
+            if (!behind()) behindSince = node.now();
+            latest = checkpoint;
+        }
+        changes.announce();
+    }
+
+    /** Spares a request for a manifest that this node has just written. */
+    void remember(Manifest manifest) {
+        publishedHere = manifest;
+    }
+
+    void prove(CheckpointId latestThen, Moment sentAt) {
+        boolean wasServing = proofs.serving();
+        proofs.onRead(latestThen, sentAt);
+        if (!wasServing) node.statusChanged().run();
+    }
+
+    /** Whether a read of the head would let it serve sooner. */
+    boolean needsProof() {
+        return !proofs.serving() && !proofs.anyWaiting();
+    }
+
+    /** Waits until no search that starts later can see an earlier checkpoint, and says whether it got there. */
+    boolean awaitVisible(CheckpointId checkpoint, long millis) {
+        boolean done =
+                changes.await(() -> !open || !checkpoint.isAfter(appliedId()) || proofs.lapsed(node.now()), millis);
+        // A copy that is not serving is not waited for, and in return does not start to serve anything older.
+        if (done) proofs.raiseFloor(checkpoint);
+        return done;
+    }
+
+    boolean wantsSlice(Pointer pointer) {
+        CheckpointLoader current = loader;
+        return current != null
+                && pointer.id().isAfter(appliedId())
+                && !current.hasSlice(pointer)
+                && current.hasRoomForSlice();
+    }
+
+    boolean hasSlice(Pointer pointer) {
+        return open && Objects.requireNonNull(loader).hasSlice(pointer);
+    }
+
+    void addSlice(Slice slice) {
+        Objects.requireNonNull(loader).addSlice(slice);
+    }
+
+    CopyReport report() {
+        CheckpointLoader current = loader;
+        if (current == null) return new CopyReport(shard, CheckpointId.NONE, false, List.of());
+        CheckpointId oldest =
+                applied == null ? current.loading() : current.storage().oldestInUse();
+        return new CopyReport(shard, oldest, proofs.serving(), current.merges().ready());
+    }
+
+    NodeStatus.CopyStatus status() {
+        CheckpointLoader current = loader;
+        Moment proven = proofs.proven();
+        return new NodeStatus.CopyStatus(
+                shard,
+                appliedId(),
+                latestId(),
+                proofs.serving(),
+                behind() ? node.now() - behindSince : 0,
+                proven == null ? NodeStatus.CopyStatus.NO_PROOF : Math.max(0, proven.ageMillis()),
+                applied == null ? 0 : applied.sizeBytes(),
+                current == null ? 0 : current.bytesBehind(),
+                current == null ? 0 : current.bytesFetched(),
+                failures >= FAILURES_TO_REPORT ? failure : null);
+    }
+
+    void close() {
+        open = false;
+        changes.announce();
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    /** The copy's fiber. It returns once the copy is closed and has let go of its folder. */
+    void run() {
+        long pause = FIRST_RETRY_MILLIS;
+        while (open) {
+            try {
+                step();
+                pause = FIRST_RETRY_MILLIS;
+            } catch (RuntimeException e) {
+                onFailure(e);
+                changes.await(() -> !open, pause);
+                pause = Math.min(MAX_RETRY_MILLIS, pause * 2);
+            }
+        }
+        CheckpointLoader current = loader;
+        if (current == null) return;
+        current.merges().stopAll();
+        try {
+            node.fibers().perform(() -> current.storage().close());
+        } catch (UncheckedIOException e) {
+            LOG.warn("could not close {}", shard, e);
+        }
+    }
+
+    private void step() {
+        CheckpointLoader current = loader;
+        if (current == null) {
+            current = new CheckpointLoader(
+                    node, shard, node.fibers().call(() -> node.host().open(shard)));
+            loader = current;
+            changes.announce();
+        }
+        changes.await(() -> !open || behind() || !Objects.equals(source.entry(), followedEntry), Fibers.FOREVER);
+        if (!open) return;
+        // Merges start here, between the other steps, so that tidying never deletes a download under way.
+        followedEntry = source.entry();
+        if (followedEntry != null) current.merges().follow(followedEntry);
+        if (behind()) apply(current, Objects.requireNonNull(latest));
+        if (applied != null) current.tidy(applied);
+    }
+
+    private void apply(CheckpointLoader current, Pointer aim) {
+        long startedAt = node.now();
+        Manifest manifest = publishedHere;
+        if (manifest == null || !manifest.id().equals(aim.id())) {
+            if (!current.hasSlice(aim)) sliceFetcher.fetch(List.of(new SliceFetcher.Want(this, aim)));
+            manifest = current.readManifest(aim);
+        }
+        current.load(manifest, promoting || proofs.serving(), () -> open);
+        boolean wasServing = proofs.serving();
+        applied = manifest;
+        behindSince = startedAt;
+        failures = 0;
+        proofs.onApplied(manifest.id());
+        changes.announce();
+        if (!wasServing) node.statusChanged().run();
+    }
+
+    private void onFailure(RuntimeException e) {
+        CheckpointLoader current = loader;
+        if (current != null) current.dropSlices();
+        if (e instanceof CancellationException) return;
+        boolean gone = e instanceof BlobException blob && blob.kind() == BlobException.Kind.NOT_FOUND;
+        // Cleanup has passed the checkpoint that it aimed at. The files so far stay, and a newer head has the rest.
+        if (gone) source.readSoon();
+        failure = String.valueOf(e.getMessage());
+        if (!gone || promoting) failures++;
+        if (gone) LOG.info("{} plans again: {}", shard, failure);
+        else LOG.warn("{} could not apply {}", shard, latestId(), e);
+        changes.announce();
+        node.statusChanged().run();
+    }
+
+    private boolean behind() {
+        return latestId().isAfter(appliedId());
+    }
+
+    private CheckpointId latestId() {
+        return latest == null ? CheckpointId.NONE : latest.id();
+    }
+
+    private CheckpointId appliedId() {
+        return applied == null ? CheckpointId.NONE : applied.id();
+    }
+}

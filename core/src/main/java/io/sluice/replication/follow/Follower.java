@@ -1,0 +1,216 @@
+package io.sluice.replication.follow;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.Manifest;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.CopyReport;
+import io.sluice.replication.message.Messages;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Moment;
+import io.sluice.runtime.Signal;
+import io.sluice.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this node's copies informed: it takes hints, and schedules the reads of heads. */
+public final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
+    /** Stands for the writer of copies whose owner is not known yet. */
+    private static final String UNKNOWN = "";
+
+    private final NodeContext node;
+    private final Consumer<String> onSealed;
+    private final SliceFetcher sliceFetcher;
+    private final HeadReader headReader;
+    private final Signal wake;
+    private final ConcurrentMap<ShardId, Copy> copies = new ConcurrentSkipListMap<>();
+    private final Set<String> reading = new HashSet<>();
+    private Set<ShardId> wanted = Set.of();
+
+    /** {@code onSealed} is told of each writer whose head is found sealed. */
+    public Follower(NodeContext node, Consumer<String> onSealed) {
+        this.node = node;
+        this.onSealed = onSealed;
+        this.sliceFetcher = new SliceFetcher(node);
+        this.headReader = new HeadReader(node, this::learn);
+        this.wake = new Signal(node.fibers());
+    }
+
+    public void start() {
+        handle(Messages.HINT, request -> onHint(Head.decode(request)));
+        handle(Messages.PACKS_STORED, request -> {
+            Head upcoming = Head.decode(request);
+            fetchSlices(upcoming, copiesIn(upcoming));
+            return Messages.EMPTY;
+        });
+        handle(Messages.AWAIT_VISIBLE, request -> {
+            Decoder in = new Decoder(request);
+            Copy copy = copies.get(ShardId.readFrom(in));
+            // A copy that opens later starts from a later read of the head.
+            boolean done =
+                    copy == null || copy.awaitVisible(CheckpointId.readFrom(in), Messages.TIMEOUT.toMillis() / 2);
+            return new Encoder().flag(done).toBytes();
+        });
+        node.fibers().start(this::scheduleReads);
+    }
+
+    /** Opens and closes copies to match. */
+    public void keep(SortedSet<ShardId> shards) {
+        wanted = shards;
+        copies.values().stream().filter(copy -> !shards.contains(copy.shard())).forEach(Copy::close);
+        shards.stream().filter(shard -> !copies.containsKey(shard)).forEach(this::open);
+    }
+
+    /** The shard's copy, if it is open. Any thread may call it. */
+    public @Nullable Copy copy(ShardId shard) {
+        Copy copy = copies.get(shard);
+        return copy != null && copy.isOpen() ? copy : null;
+    }
+
+    /** Also true of a copy that is closing. Any thread may call it. */
+    public boolean has(ShardId shard) {
+        return copies.containsKey(shard);
+    }
+
+    public void reopen(ShardId shard) {
+        Copy copy = copy(shard);
+        if (copy != null) copy.close();
+    }
+
+    public List<NodeStatus.CopyStatus> status() {
+        return copies.values().stream().filter(Copy::isOpen).map(Copy::status).toList();
+    }
+
+    /** This node's own writer has stored a head. That write proves as much as a read would. */
+    public void onPublishedHere(Head head, List<Manifest> manifests, Moment sentAt) {
+        for (Manifest manifest : manifests) {
+            Copy copy = copy(manifest.shard());
+            if (copy != null) copy.remember(manifest);
+        }
+        List<Copy> concerned = copiesIn(head);
+        learn(head, concerned);
+        for (Copy copy : concerned) {
+            if (headReader.proveIfHeld(head, copy, sentAt)) copy.source().onRead(sentAt.millis());
+        }
+    }
+
+    private void open(ShardId shard) {
+        Copy copy = new Copy(node, shard, sliceFetcher);
+        copies.put(shard, copy);
+        wake.raise();
+        node.fibers().start(() -> {
+            copy.run();
+            copies.remove(shard);
+            if (wanted.contains(shard)) open(shard);
+            node.statusChanged().run();
+        });
+    }
+
+    private byte[] onHint(Head head) {
+        List<Copy> concerned = copiesIn(head);
+        learn(head, concerned);
+        for (Copy copy : concerned) {
+            copy.source().onHint(head.writer(), node.now());
+            Head.Entry entry = copy.source().entry();
+            if (entry != null && entry.copies().contains(node.name()) && copy.needsProof()) {
+                copy.source().readSoon();
+                wake.raise();
+            }
+        }
+        return CopyReport.encodeAll(concerned.stream().map(Copy::report).toList());
+    }
+
+    /** Every checkpoint in a stored head is published history, however the head came and even if it is sealed. */
+    private void learn(Head head, List<Copy> concerned) {
+        fetchSlices(head, concerned);
+        for (Copy copy : concerned) {
+            Head.Entry entry = head.entry(copy.shard());
+            if (entry != null) copy.onEntry(head, entry);
+        }
+        if (head.sealed()) onSealed.accept(head.writer());
+    }
+
+    private void fetchSlices(Head head, List<Copy> concerned) {
+        if (Keys.nodeOf(head.writer()).equals(node.name())) return;
+        List<SliceFetcher.Want> wants = new ArrayList<>();
+        for (Copy copy : concerned) {
+            Head.Entry entry = head.entry(copy.shard());
+            if (entry != null && copy.wantsSlice(entry.checkpoint()))
+                wants.add(new SliceFetcher.Want(copy, entry.checkpoint()));
+        }
+        sliceFetcher.fetch(wants);
+    }
+
+    private List<Copy> copiesIn(Head head) {
+        return head.entries().stream()
+                .flatMap(entry -> Stream.ofNullable(copy(entry.shard())))
+                .toList();
+    }
+
+    private void scheduleReads() {
+        while (true) {
+            Map<String, List<Copy>> byWriter = copies.values().stream()
+                    .filter(Copy::isOpen)
+                    .collect(Collectors.groupingBy(
+                            copy -> Objects.requireNonNullElse(copy.source().writer(), UNKNOWN),
+                            TreeMap::new,
+                            Collectors.toList()));
+            long wait = 1_000;
+            for (Map.Entry<String, List<Copy>> group : byWriter.entrySet()) {
+                if (reading.contains(group.getKey())) continue;
+                long dueIn = group.getValue().stream()
+                                .mapToLong(copy -> copy.source().nextReadAt())
+                                .min()
+                                .orElseThrow()
+                        - node.now();
+                if (dueIn <= 0) startRead(group.getKey(), group.getValue());
+                else wait = Math.min(wait, dueIn);
+            }
+            wake.await(wait);
+        }
+    }
+
+    private void startRead(String writer, List<Copy> group) {
+        reading.add(writer);
+        group.forEach(copy -> copy.source().onRead(node.now()));
+        node.fibers().start(() -> {
+            try {
+                if (writer.equals(UNKNOWN)) headReader.findOwners(group);
+                else headReader.read(writer, group);
+            } catch (CancellationException _) {
+                // All of them were closed meanwhile.
+            } catch (CorruptDataException e) {
+                LOG.error("cannot follow {}: {}", group.getFirst().shard(), e.getMessage());
+            }
+            reading.remove(writer);
+            wake.raise();
+        });
+    }
+
+    private void handle(Transport.Action action, UnaryOperator<byte[]> handler) {
+        node.transport().register(action, (_, request) -> node.fibers().supply(() -> handler.apply(request)));
+    }
+}

@@ -1,0 +1,72 @@
+package io.sluice.replication.follow;
+
+import io.sluice.id.CheckpointId;
+import io.sluice.runtime.Moment;
+import io.sluice.shard.Freshness;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns reads of the bucket into a copy's freshness. A read shows that some checkpoint was the latest when it was
+ * sent; that counts once the copy has applied the checkpoint. Any thread may call {@link #proven}.
+ */
+final class Proofs {
+    /** Beyond this many, the oldest is so old that it would prove nothing useful. */
+    private static final int MAX_WAITING = 32;
+
+    private record Proof(CheckpointId latest, Moment sentAt) {}
+
+    private final Deque<Proof> waiting = new ArrayDeque<>();
+    private CheckpointId applied = CheckpointId.NONE;
+    private CheckpointId floor = CheckpointId.NONE;
+    private volatile @Nullable Moment proven;
+
+    void onRead(CheckpointId latest, Moment sentAt) {
+        if (waiting.size() == MAX_WAITING) waiting.removeFirst();
+        waiting.add(new Proof(latest, sentAt));
+        redeem();
+    }
+
+    /** Called after the reader is swapped, so that whoever sees a proof also sees its checkpoint. */
+    void onApplied(CheckpointId checkpoint) {
+        applied = checkpoint;
+        redeem();
+    }
+
+    /** No further proof counts until the copy has applied this checkpoint. */
+    void raiseFloor(CheckpointId checkpoint) {
+        if (checkpoint.isAfter(floor)) floor = checkpoint;
+    }
+
+    /** The last instant at which the applied checkpoint, or an earlier one, is known to have been the latest. */
+    @Nullable
+    Moment proven() {
+        return proven;
+    }
+
+    boolean serving() {
+        Moment moment = proven;
+        return moment != null && moment.ageMillis() <= Freshness.LIMIT_MILLIS;
+    }
+
+    /** Whether it cannot serve without a new proof. The wall clock is left out, since it may jump back. */
+    boolean lapsed(long now) {
+        Moment moment = proven;
+        return moment == null || now - moment.millis() > Freshness.LIMIT_MILLIS;
+    }
+
+    boolean anyWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    private void redeem() {
+        if (floor.isAfter(applied)) return;
+        waiting.removeIf(proof -> {
+            if (proof.latest().isAfter(applied)) return false;
+            Moment best = proven;
+            if (best == null || proof.sentAt().millis() >= best.millis()) proven = proof.sentAt();
+            return true;
+        });
+    }
+}

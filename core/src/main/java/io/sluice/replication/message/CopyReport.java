@@ -1,0 +1,30 @@
+package io.sluice.replication.message;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import java.util.List;
+
+/**
+ * What a copy tells its shard's writer.
+ *
+ * @param oldestInUse it needs no object that only earlier checkpoints use
+ * @param mergesReady the keys of the pending merges that it has fetched and warmed
+ */
+public record CopyReport(ShardId shard, CheckpointId oldestInUse, boolean serving, List<String> mergesReady) {
+    public static byte[] encodeAll(List<CopyReport> reports) {
+        return new Encoder()
+                .list(reports, (report, out) -> {
+                    report.shard.writeTo(out);
+                    report.oldestInUse.writeTo(out);
+                    out.flag(report.serving).strings(report.mergesReady);
+                })
+                .toBytes();
+    }
+
+    public static List<CopyReport> decodeAll(byte[] bytes) {
+        return new Decoder(bytes)
+                .list(in -> new CopyReport(ShardId.readFrom(in), CheckpointId.readFrom(in), in.flag(), in.strings()));
+    }
+}

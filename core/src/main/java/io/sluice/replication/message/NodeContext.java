@@ -1,0 +1,48 @@
+package io.sluice.replication.message;
+
+import io.sluice.blob.Bucket;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.id.ShardId;
+import io.sluice.runtime.Fibers;
+import io.sluice.shard.ShardHost;
+import io.sluice.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every part of replication needs from its node.
+ *
+ * @param cleanupGraceMillis how long an object stays after its last use. Other cleanup periods are multiples of it.
+ * @param packBytes the largest merged segment that rides in a pack, which also sets how large a pack may grow
+ * @param statusChanged asks for the node's status to be sent to the controller soon
+ */
+public record NodeContext(
+        Fibers fibers,
+        Bucket bucket,
+        Transport transport,
+        ClusterView cluster,
+        ShardHost host,
+        long cleanupGraceMillis,
+        long packBytes,
+        Runnable statusChanged) {
+
+    /** One request moves this much in about 45 ms. */
+    public static final long PACK_BYTES = 4L << 20;
+
+    /** More is quicker as several packs side by side, but each costs a request of the writer and of every follower. */
+    public long fullPackBytes() {
+        return 2 * packBytes;
+    }
+
+    public String name() {
+        return cluster.localNode();
+    }
+
+    public long now() {
+        return fibers.millis();
+    }
+
+    public Layout.@Nullable Assignment assignment(ShardId shard) {
+        return cluster.layout().shards().get(shard);
+    }
+}

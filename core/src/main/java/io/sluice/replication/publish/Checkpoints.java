@@ -1,0 +1,197 @@
+package io.sluice.replication.publish;
+
+import io.sluice.blob.BlobException;
+import io.sluice.blob.Priority;
+import io.sluice.format.Bundle;
+import io.sluice.format.Keys;
+import io.sluice.format.Manifest;
+import io.sluice.format.Pointer;
+import io.sluice.format.StoredFile;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.ShardStorage;
+import io.sluice.shard.Snapshot;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns one tenure's snapshots into stored manifests, and keeps track of the objects that they use. */
+final class Checkpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
+
+    /** A checkpoint that is stored, or about to be, and waits for a head to name it. */
+    record Staged(Manifest manifest, Pointer pointer, boolean inherited) {
+        Set<String> keys() {
+            return Stream.concat(
+                            manifest.files().stream().map(StoredFile::key),
+                            Stream.of(pointer.slice().key()))
+                    .collect(Collectors.toSet());
+        }
+    }
+
+    private final NodeContext node;
+    private final ShardId shard;
+    private final long term;
+    private final ShardStorage storage;
+    private final FilePlaces places = new FilePlaces();
+    private final Retention retention;
+    private final ShardObjects objects;
+    private final MergesAhead merges;
+    private @Nullable Staged staged;
+    private @Nullable Staged published;
+    private long publishedAt;
+    private boolean moving;
+    private boolean moved;
+
+    Checkpoints(
+            NodeContext node,
+            ShardId shard,
+            long term,
+            ShardStorage storage,
+            @Nullable Manifest base,
+            Roster roster,
+            BooleanSupplier wanted) {
+        this.node = node;
+        this.shard = shard;
+        this.term = term;
+        this.storage = storage;
+        this.retention = new Retention(term, node.cleanupGraceMillis());
+        this.objects = new ShardObjects(node, shard, term, retention, wanted);
+        this.merges = new MergesAhead(node, storage, objects, places, roster, wanted);
+        if (base == null) return;
+        places.inherit(base.files());
+        places.keys().filter(key -> !Keys.isPack(key)).forEach(retention::onFound);
+    }
+
+    Retention retention() {
+        return retention;
+    }
+
+    MergesAhead merges() {
+        return merges;
+    }
+
+    @Nullable
+    Staged published() {
+        return published;
+    }
+
+    /** Whether a manifest is stored that no head is known to name. */
+    boolean hasUnpublished() {
+        return staged != null;
+    }
+
+    /** What the next head should name. */
+    @Nullable
+    Staged newest() {
+        return staged != null ? staged : published;
+    }
+
+    /** Stores the snapshot's new files at once if they are too large for a pack, where they would delay others. */
+    void storeLargeFiles(Snapshot snapshot) {
+        List<IndexFile> fresh = places.unplaced(snapshot.files());
+        if (IndexFile.totalLength(fresh) <= node.fullPackBytes()) return;
+        places.add(objects.store(Priority.URGENT, bundle -> bundle.addFiles(storage, fresh)), node.now());
+    }
+
+    /** Adds the snapshot's new files and its manifest to a bundle. No head may name it before that is stored. */
+    Staged writeInto(Bundle bundle, Snapshot snapshot) {
+        long sliceStart = bundle.length();
+        places.add(bundle.addFiles(storage, places.unplaced(snapshot.files())), node.now());
+        forgetPlacesBeyond(snapshot);
+        CheckpointId id = new CheckpointId(
+                term, published == null ? 1 : published.pointer().id().number() + 1);
+        Manifest manifest = new Manifest(
+                shard,
+                id,
+                places.locate(snapshot.files()),
+                snapshot.readerState(),
+                snapshot.writerState(),
+                snapshot.maxSeqNo(),
+                snapshot.mappingVersion());
+        moved = false;
+        return new Staged(manifest, bundle.addManifest(manifest, sliceStart), places.usesInheritedPack());
+    }
+
+    /** Stores a manifest under the shard, for a shard that has gone quiet and must not pin a pack. */
+    void stageAlone(Snapshot snapshot) {
+        stage(objects.store(Priority.URGENT, bundle -> writeInto(bundle, snapshot)));
+    }
+
+    /** Heads name a merge as pending until they can name the checkpoint that uses it, or replicas would drop it. */
+    void stage(Staged stored) {
+        staged = stored;
+        merges.forgetUsed(stored.manifest().snapshot());
+        forgetPlacesBeyond(stored.manifest().snapshot());
+    }
+
+    private void forgetPlacesBeyond(Snapshot snapshot) {
+        places.keepOnly(Stream.concat(
+                snapshot.files().stream(),
+                merges.pending().stream().flatMap(List::stream).map(StoredFile::file)));
+    }
+
+    void onPublished(String writer) {
+        Staged now = Objects.requireNonNull(staged);
+        published = now;
+        publishedAt = node.now();
+        staged = null;
+        retention.onPublished(now.pointer().id(), now.keys(), writer, now.inherited(), publishedAt);
+    }
+
+    /** Whether a checkpoint is due only so that old objects can go. */
+    boolean pinsOldObjects() {
+        if (moving || published == null) return false;
+        int pendingMerges = merges.pending().size();
+        merges.forgetUsed(published.manifest().snapshot());
+        moved |= merges.pending().size() < pendingMerges;
+        return moved || (Keys.isPack(published.pointer().slice().key()) && publishedAt <= tooOldForPack());
+    }
+
+    /** Starts to store again, under the shard, the files that have stayed in packs for long. */
+    void moveOutOfPacks(PinnedCapture current) {
+        if (moving || places.inPacksSince(tooOldForPack()).isEmpty()) return;
+        // Those that are nearly as old come along, or each would soon need a request of its own.
+        List<IndexFile> files = places.inPacksSince(node.now() - node.cleanupGraceMillis() / 2);
+        moving = true;
+        current.retain();
+        node.fibers().start(() -> {
+            try {
+                places.move(objects.store(Priority.MERGE, bundle -> bundle.addFiles(storage, files)), node.now());
+                moved = true;
+            } catch (CancellationException _) {
+                // The tenure has ended.
+            } catch (BlobException e) {
+                LOG.warn("could not move files of {} out of packs: {}", shard, e.getMessage());
+            }
+            current.release();
+            moving = false;
+        });
+    }
+
+    /** The shard's objects that no held checkpoint uses and no later one can. */
+    List<String> garbage() {
+        Set<String> upcoming = new HashSet<>(objects.uploading());
+        places.keys().forEach(upcoming::add);
+        if (staged != null) upcoming.addAll(staged.keys());
+        return retention.garbage(upcoming);
+    }
+
+    boolean isUploading(String key) {
+        return objects.uploading().contains(key);
+    }
+
+    private long tooOldForPack() {
+        return node.now() - 2 * node.cleanupGraceMillis();
+    }
+}

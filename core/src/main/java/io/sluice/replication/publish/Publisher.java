@@ -1,0 +1,156 @@
+package io.sluice.replication.publish;
+
+import io.sluice.blob.Hedging;
+import io.sluice.blob.Requests;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.Manifest;
+import io.sluice.format.Stored;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Changes;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import io.sluice.runtime.Signal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The one fiber that writes a writer's head. Each round names the checkpoints that have been stored since the last, on
+ * the condition that nobody has sealed the head.
+ */
+final class Publisher {
+
+    private static final long CHORES_EVERY_MILLIS = 500;
+
+    /** A change that is in no hurry waits this long for a refresh to carry it. */
+    private static final long PIGGYBACK_MILLIS = 1_500;
+
+    /** Gets fill slots but cause no checkpoint. This many are worth a head, so that a takeover has little to read. */
+    private static final long IDLE_SLOTS = 16;
+
+    private final NodeContext node;
+    private final Writer writer;
+    private final Hints hints;
+    private final Requests headRequests;
+    private final Signal wake;
+    private final Changes changes;
+    private final Map<ShardId, Long> forgottenTerms = new HashMap<>();
+    private Stored<Head> head;
+    private long headAt;
+    private long packsPublished;
+
+    Publisher(NodeContext node, Writer writer, Hints hints, Requests requests, Stored<Head> created) {
+        this.node = node;
+        this.writer = writer;
+        this.hints = hints;
+        this.headRequests = requests.hedged(new Hedging(0.1));
+        this.wake = new Signal(node.fibers());
+        this.changes = new Changes(node.fibers());
+        this.head = created;
+    }
+
+    /** The last head that is known to be stored. */
+    Head head() {
+        return head.value();
+    }
+
+    /** Packs from this number on may be named by a head that is still to come. */
+    long packsPublished() {
+        return packsPublished;
+    }
+
+    /** Returns once the tenure's next checkpoint is published. */
+    void awaitNextCheckpoint(Tenure tenure) {
+        Checkpoints.Staged before = tenure.checkpoints().published();
+        if (tenure.checkpoints().hasUnpublished()) wake.raise();
+        BooleanSupplier done =
+                () -> !Objects.equals(before, tenure.checkpoints().published());
+        changes.await(() -> !writer.running() || done.getAsBoolean(), Fibers.FOREVER);
+        if (!done.getAsBoolean()) writer.checkRunning();
+    }
+
+    /** Drops a released entry from the next head. If the shard has come back since, its new entry stays. */
+    void forget(ShardId shard, long term) {
+        forgottenTerms.merge(shard, term, Math::max);
+    }
+
+    void wake() {
+        wake.raise();
+        changes.announce();
+    }
+
+    void run() {
+        while (writer.running()) {
+            writer.tenures().forEach(Tenure::review);
+            if (headIsDue()) publishRound();
+            else wake.await(CHORES_EVERY_MILLIS);
+        }
+    }
+
+    private boolean headIsDue() {
+        long sinceHead = node.now() - headAt;
+        boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
+        for (Tenure tenure : writer.tenures()) {
+            if (tenure.checkpoints().hasUnpublished()) return true;
+            Head.Entry stored = head().entry(tenure.shard(), tenure.term());
+            if (stored == null || stored.released()) continue;
+            if (tenure.roster().needsPublishing() || (!mayWait && tenure.differsFrom(stored))) return true;
+        }
+        long slotsFreed = logStart() - head().logStart();
+        return !mayWait
+                && (!forgottenTerms.isEmpty()
+                        || slotsFreed >= (sinceHead > node.cleanupGraceMillis() ? 1 : IDLE_SLOTS));
+    }
+
+    private void publishRound() {
+        Map<Tenure, Head.Entry> proposed = new LinkedHashMap<>();
+        SortedMap<ShardId, Head.Entry> entries = new TreeMap<>();
+        for (Head.Entry old : head().entries()) {
+            if (old.term() > forgottenTerms.getOrDefault(old.shard(), 0L)) entries.put(old.shard(), old);
+        }
+        forgottenTerms.clear();
+        List<Manifest> manifests = new ArrayList<>();
+        for (Tenure tenure : writer.tenures()) {
+            Head.Entry stored = head().entry(tenure.shard(), tenure.term());
+            // A release is final, even though its tenure may take a moment more to end.
+            Head.Entry entry = stored != null && stored.released() ? null : tenure.proposeEntry();
+            if (entry == null) continue;
+            proposed.put(tenure, entry);
+            entries.put(tenure.shard(), entry);
+            manifests.add(Objects.requireNonNull(tenure.checkpoints().newest()).manifest());
+        }
+        Head next = head().next(logStart(), List.copyOf(entries.values()));
+        long packsNamed = writer.packer().firstUnstagedPack();
+        if (proposed.keySet().stream().anyMatch(tenure -> tenure.checkpoints().hasUnpublished()))
+            hints.announcePacks(next);
+        Moment sentAt = Moment.now(node.fibers());
+        if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged())
+                instanceof Requests.Outcome.Won won)) {
+            writer.onSealed("head");
+            return;
+        }
+        head = new Stored<>(next, won.etag());
+        headAt = node.now();
+        packsPublished = packsNamed;
+        proposed.forEach(Tenure::onPublished);
+        hints.announceHead(next, manifests, sentAt);
+        changes.announce();
+    }
+
+    /**
+     * A checkpoint may hold records that the log does not have yet; it is as durable as they would be. But the start
+     * never passes the confirmed slots, so that a takeover finds every later slot that can be confirmed.
+     */
+    private long logStart() {
+        long confirmed = writer.log().confirmedSlots();
+        return writer.tenures().stream().mapToLong(Tenure::firstSlotNeeded).reduce(confirmed, Math::min);
+    }
+}

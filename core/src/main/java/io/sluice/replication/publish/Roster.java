@@ -1,0 +1,143 @@
+package io.sluice.replication.publish;
+
+import io.sluice.format.Owner;
+import io.sluice.id.CheckpointId;
+import io.sluice.replication.message.CopyReport;
+import io.sluice.shard.Freshness;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * A shard's copies, as its writer knows them. A copy may serve only on the strength of a head that lists it, so the
+ * writer knows every copy that may be serving without asking the coordinator: those listed, and those dropped less
+ * than a proof's lifetime ago.
+ */
+final class Roster {
+    /** A proof's lifetime, with a margin for clocks that run at slightly different rates. */
+    static final long PROOF_LIFETIME_MILLIS = Freshness.LIMIT_MILLIS + 100;
+
+    private static final long SILENCE_MILLIS = 3_000;
+    /** A node can be alive to the controller and cut off from this writer for good. It must not pin objects for ever. */
+    static final long ABANDON_MILLIS = 10 * 60_000;
+
+    private static final long UNTIL_PUBLISHED = Long.MAX_VALUE;
+
+    private record Heard(CopyReport report, CheckpointId oldestInUse, long at) {}
+
+    private final Map<String, Heard> heard = new HashMap<>();
+    private final Map<String, Long> leavingUntil = new TreeMap<>();
+    private final Map<String, Long> assignedAt = new TreeMap<>();
+    private List<String> held = List.of();
+    private List<String> wanted;
+    private List<String> listed;
+
+    Roster(Owner.Base base) {
+        listed = base.copies();
+        wanted = listed;
+        base.leaving().forEach(node -> leavingUntil.put(node, UNTIL_PUBLISHED));
+    }
+
+    /** An absent node is dropped from the list, so that nobody waits for it, but its files are still kept. */
+    void assign(List<String> copies, Predicate<String> alive, long now) {
+        assignedAt.keySet().retainAll(copies);
+        copies.forEach(node -> assignedAt.putIfAbsent(node, now));
+        held = copies.stream()
+                .filter(node -> now - assignedAt.getOrDefault(node, now) < ABANDON_MILLIS
+                        || heardWithin(node, ABANDON_MILLIS, now))
+                .toList();
+        wanted = held.stream()
+                .filter(node -> alive.test(node) || heardWithin(node, SILENCE_MILLIS, now))
+                .sorted()
+                .toList();
+        leavingUntil.values().removeIf(until -> until <= now);
+        heard.keySet().retainAll(followers());
+    }
+
+    boolean needsPublishing() {
+        return !wanted.equals(listed);
+    }
+
+    /** The list for the next head. Those that it adds may serve from the moment that it lands. */
+    List<String> propose() {
+        for (String node : listed) {
+            if (!wanted.contains(node)) leavingUntil.put(node, UNTIL_PUBLISHED);
+        }
+        wanted.forEach(leavingUntil::remove);
+        listed = wanted;
+        return listed;
+    }
+
+    List<String> leaving() {
+        return List.copyOf(leavingUntil.keySet());
+    }
+
+    /** The proposed list is stored, so no proof that names a dropped copy can be newer than this. */
+    void onPublished(long now) {
+        leavingUntil.replaceAll((_, until) -> Math.min(until, now + PROOF_LIFETIME_MILLIS));
+    }
+
+    void onReport(String node, CopyReport report, long now) {
+        // A late report must not undo a newer one. A copy that restarts serves nothing older than it reported.
+        Heard before = heard.get(node);
+        boolean late = before != null && before.oldestInUse().isAfter(report.oldestInUse());
+        heard.put(node, new Heard(report, before != null && late ? before.oldestInUse() : report.oldestInUse(), now));
+    }
+
+    boolean mayServe(String node, long now) {
+        return listed.contains(node) || leavingUntil.getOrDefault(node, now) > now;
+    }
+
+    /** Every node that has or is getting a copy. One that was abandoned is still sent hints, and rejoins by answering. */
+    SortedSet<String> followers() {
+        SortedSet<String> nodes = holders();
+        nodes.addAll(assignedAt.keySet());
+        return nodes;
+    }
+
+    /** The nodes for which objects are kept. */
+    private SortedSet<String> holders() {
+        SortedSet<String> nodes = new TreeSet<>(held);
+        nodes.addAll(listed);
+        nodes.addAll(leavingUntil.keySet());
+        return nodes;
+    }
+
+    /** A copy that has not reported holds everything. */
+    CheckpointId oldestInUse() {
+        return holders().stream()
+                .map(node -> heard.containsKey(node) ? heard.get(node).oldestInUse() : CheckpointId.NONE)
+                .min(Comparator.naturalOrder())
+                .orElse(CheckpointId.NONE);
+    }
+
+    /** The other nodes that are serving and in touch. */
+    Set<String> healthyReplicas(String self, long now) {
+        return listed.stream()
+                .filter(node -> !node.equals(self) && heardWithin(node, Freshness.LIMIT_MILLIS, now))
+                .filter(node -> Objects.requireNonNull(heard.get(node)).report().serving())
+                .collect(Collectors.toSet());
+    }
+
+    boolean isListed(String node) {
+        return listed.contains(node);
+    }
+
+    boolean hasMerge(String node, String key) {
+        Heard last = heard.get(node);
+        return last != null && last.report().mergesReady().contains(key);
+    }
+
+    private boolean heardWithin(String node, long millis, long now) {
+        Heard last = heard.get(node);
+        return last != null && now - last.at() < millis;
+    }
+}

@@ -1,0 +1,48 @@
+package io.sluice.replication.publish;
+
+import io.sluice.blob.Priority;
+import io.sluice.format.Bundle;
+import io.sluice.format.Keys;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** The objects that one tenure stores under its shard: large flushes, large merges, and files moved out of packs. */
+final class ShardObjects {
+    private final NodeContext node;
+    private final ShardId shard;
+    private final long term;
+    private final Retention retention;
+    private final BooleanSupplier wanted;
+    private final Set<String> uploading = new HashSet<>();
+    private long written;
+
+    ShardObjects(NodeContext node, ShardId shard, long term, Retention retention, BooleanSupplier wanted) {
+        this.node = node;
+        this.shard = shard;
+        this.term = term;
+        this.retention = retention;
+        this.wanted = wanted;
+    }
+
+    /** Fills and stores a new object. The caller must record its use before it next waits, or cleanup may take it. */
+    <T> T store(Priority priority, Function<Bundle, T> fill) {
+        Bundle bundle = new Bundle(Keys.segment(shard, term, written++));
+        T result = fill.apply(bundle);
+        uploading.add(bundle.key());
+        try {
+            bundle.upload(node.bucket().requests(priority, wanted));
+            return result;
+        } finally {
+            uploading.remove(bundle.key());
+            retention.onFound(bundle.key());
+        }
+    }
+
+    Set<String> uploading() {
+        return uploading;
+    }
+}

@@ -1,0 +1,246 @@
+package io.sluice.replication.publish;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Head;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Changes;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Signal;
+import io.sluice.shard.DeposedException;
+import io.sluice.shard.Primary;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's stay on a writer, for one term. It opens the primary, publishes, and only then lets it take writes; it
+ * then publishes at each refresh until the shard is released or the writer ends.
+ */
+public final class Tenure {
+    /** However rarely an index refreshes, a takeover should not have more log than this to read. */
+    private static final long LONGEST_UNPUBLISHED_MILLIS = 30_000;
+
+    private static final long MOST_UNPUBLISHED_BYTES = 128L << 20;
+    private static final long CHORES_EVERY_MILLIS = 1_000;
+
+    private final NodeContext node;
+    private final Writer writer;
+    private final ShardId shard;
+    private final long term;
+    private final Roster roster;
+    private final Checkpoints checkpoints;
+    private final Visibility visibility;
+    private final Signal wake;
+    private final Changes changes;
+    private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
+    private @Nullable PinnedCapture capture;
+    private volatile WriterLog.@Nullable Mark capturedFrom;
+    private long capturedAt;
+    private long refreshesAsked;
+    private long refreshesDone;
+    private boolean releaseAsked;
+    private boolean finalCapture;
+    private boolean over;
+
+    Tenure(NodeContext node, Writer writer, Claim claim) {
+        this.node = node;
+        this.writer = writer;
+        this.shard = claim.shard();
+        this.term = claim.term();
+        this.roster = new Roster(claim.base());
+        this.checkpoints = new Checkpoints(node, shard, term, claim.storage(), claim.manifest(), roster, this::running);
+        this.visibility = new Visibility(node, shard, roster);
+        this.wake = new Signal(node.fibers());
+        this.changes = new Changes(node.fibers());
+    }
+
+    /** Stops writes, publishes a final checkpoint marked as released, and ends. */
+    public void release() {
+        releaseAsked = true;
+        wake.raise();
+    }
+
+    public NodeStatus.PrimaryStatus status() {
+        Checkpoints.Staged published = checkpoints.published();
+        return new NodeStatus.PrimaryStatus(
+                shard,
+                state,
+                term,
+                published == null ? CheckpointId.NONE : published.pointer().id(),
+                checkpoints.merges().inFlight());
+    }
+
+    /** Runs the whole tenure. It returns after a release, and throws {@link CancellationException} when deposed. */
+    void run(Primary primary) {
+        try {
+            publishChanges(primary);
+            primary.start();
+            enter(NodeStatus.PrimaryState.ACTIVE);
+            while (!releaseAsked) serveOneRound(primary);
+            enter(NodeStatus.PrimaryState.RELEASING);
+            node.fibers().perform(primary::stop);
+            finalCapture = true;
+            publishChanges(primary);
+            refreshesDone = refreshesAsked;
+        } finally {
+            over = true;
+            changes.announce();
+            if (capture != null) capture.release();
+        }
+    }
+
+    private void serveOneRound(Primary primary) {
+        long due = nextRefreshAt();
+
+        wake.await(Math.min(due - node.now(), CHORES_EVERY_MILLIS));
+        writer.checkRunning();
+        if (releaseAsked) return;
+        long asked = refreshesAsked;
+        boolean forced = asked > refreshesDone;
+        boolean refresh = forced || node.now() >= due || writer.log().bytesSinceMark(shard) > MOST_UNPUBLISHED_BYTES;
+        boolean changed = primary.changed() || writer.log().mark(shard) != null;
+        if (refresh && changed) {
+            publishChanges(primary);
+        } else {
+            if (refresh) capturedAt = node.now();
+            // Nothing is unpublished here, but a successor might have taken writes without this writer knowing.
+            if (forced) node.fibers().await(writer.log().confirm());
+            if (!changed && checkpoints.pinsOldObjects()) {
+                checkpoints.stageAlone(Objects.requireNonNull(capture).snapshot());
+                writer.publisher().awaitNextCheckpoint(this);
+            }
+        }
+        refreshesDone = asked;
+        changes.announce();
+        checkpoints.moveOutOfPacks(Objects.requireNonNull(capture));
+    }
+
+    private long nextRefreshAt() {
+        long interval = refreshMillis();
+        if (interval == LONGEST_UNPUBLISHED_MILLIS) return capturedAt + interval;
+        return writer.nextRefreshAfter(shard, capturedAt, interval);
+    }
+
+    /** Any thread may call it. */
+    long refreshMillis() {
+        long interval = node.host().refreshIntervalMillis(shard);
+        return interval <= 0 ? LONGEST_UNPUBLISHED_MILLIS : Math.min(interval, LONGEST_UNPUBLISHED_MILLIS);
+    }
+
+    private void publishChanges(Primary primary) {
+        capturedAt = node.now();
+
+        writer.packer().expect(this);
+        // Taken first: a record appended from here on makes a new mark, whether or not the capture has it.
+        capturedFrom = writer.log().takeMark(shard);
+        PinnedCapture previous = capture;
+        capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
+        if (previous != null) previous.release();
+        checkpoints.storeLargeFiles(capture.snapshot());
+        writer.packer().add(this, capture.snapshot());
+        writer.publisher().awaitNextCheckpoint(this);
+        capturedFrom = null;
+    }
+
+    /** For how long the oldest unpublished write has been overdue, pauses included. Any thread may call it. */
+    long overdueMillis() {
+        WriterLog.Mark oldest = capturedFrom;
+        if (oldest == null) oldest = writer.log().mark(shard);
+        return oldest == null ? 0 : node.now() - oldest.dueAt();
+    }
+
+    void awaitVisible(long seqNo, boolean publishNow) {
+        long round = publishNow ? ++refreshesAsked : 0;
+        if (publishNow) wake.raise();
+        BooleanSupplier published = () -> {
+            Checkpoints.Staged last = checkpoints.published();
+            return refreshesDone >= round && last != null && last.manifest().maxSeqNo() >= seqNo;
+        };
+        changes.await(() -> over || published.getAsBoolean(), Fibers.FOREVER);
+        if (!published.getAsBoolean())
+            throw new DeposedException("the primary of " + shard + " changed before its refresh");
+        node.fibers().await(visibility.everywhere());
+    }
+
+    /** The first log slot with a record that the newest stored checkpoint lacks. */
+    long firstSlotNeeded() {
+        Checkpoints.Staged newest = checkpoints.newest();
+        boolean captureIsStored = newest != null && !newest.equals(checkpoints.published());
+        WriterLog.Mark mark = capturedFrom != null && !captureIsStored
+                ? capturedFrom
+                : writer.log().mark(shard);
+        return mark == null ? Long.MAX_VALUE : mark.slot();
+    }
+
+    /** Follows the layout and the copies' reports. */
+    void review() {
+        Layout layout = node.cluster().layout();
+        Layout.Assignment assignment = layout.shards().get(shard);
+        if (assignment != null)
+            roster.assign(assignment.copies(), name -> name.equals(node.name()) || layout.isAlive(name), node.now());
+        checkpoints.retention().advance(roster.oldestInUse(), node.now());
+    }
+
+    /** Whether a head is due although there is no new checkpoint. */
+    boolean differsFrom(Head.Entry stored) {
+        return stored.settled() != checkpoints.retention().settled()
+                || !stored.merges().equals(checkpoints.merges().pending());
+    }
+
+    /** This shard's entry for the head about to be written, or null before its first checkpoint is stored. */
+    Head.@Nullable Entry proposeEntry() {
+        Checkpoints.Staged newest = checkpoints.newest();
+        if (newest == null) return null;
+        boolean released = finalCapture && !newest.equals(checkpoints.published());
+        return new Head.Entry(
+                shard,
+                newest.pointer(),
+                released,
+                checkpoints.retention().settled(),
+                roster.propose(),
+                roster.leaving(),
+                released ? List.of() : checkpoints.merges().pending());
+    }
+
+    /** A head with this entry is known to be stored. */
+    void onPublished(Head.Entry entry) {
+        roster.onPublished(node.now());
+        if (!entry.checkpoint().id().isAfter(status().published())) return;
+        checkpoints.onPublished(writer.id());
+        capturedFrom = null;
+        visibility.onPublished(entry.checkpoint().id());
+    }
+
+    void wake() {
+        wake.raise();
+    }
+
+    ShardId shard() {
+        return shard;
+    }
+
+    long term() {
+        return term;
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    Checkpoints checkpoints() {
+        return checkpoints;
+    }
+
+    private boolean running() {
+        return !over && writer.running();
+    }
+
+    private void enter(NodeStatus.PrimaryState next) {
+        state = next;
+        node.statusChanged().run();
+    }
+}

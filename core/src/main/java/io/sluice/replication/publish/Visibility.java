@@ -1,0 +1,59 @@
+package io.sluice.replication.publish;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.Messages;
+import io.sluice.replication.message.NodeContext;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Waits until every copy that may serve a shard has a published checkpoint. */
+final class Visibility {
+    private static final long RETRY_MILLIS = 100;
+
+    private final NodeContext node;
+    private final ShardId shard;
+    private final Roster roster;
+    private CheckpointId checkpoint = CheckpointId.NONE;
+    private long publishedAt;
+    private @Nullable CompletableFuture<Void> everywhere;
+
+    Visibility(NodeContext node, ShardId shard, Roster roster) {
+        this.node = node;
+        this.shard = shard;
+        this.roster = roster;
+    }
+
+    void onPublished(CheckpointId id) {
+        checkpoint = id;
+        publishedAt = node.now();
+        everywhere = null;
+    }
+
+    /** For the last published checkpoint. All its waiters share one round of calls. */
+    CompletableFuture<Void> everywhere() {
+        if (everywhere == null) {
+            Encoder request = new Encoder();
+            shard.writeTo(request);
+            checkpoint.writeTo(request);
+            // By then any proof of an earlier checkpoint has run out, so a silent copy either has this one or refuses.
+            long deadline = publishedAt + Roster.PROOF_LIFETIME_MILLIS;
+            everywhere = CompletableFuture.allOf(roster.followers().stream()
+                    .map(copy -> node.fibers().run(() -> awaitCopy(copy, request.toBytes(), deadline)))
+                    .toArray(CompletableFuture<?>[]::new));
+        }
+        return everywhere;
+    }
+
+    private void awaitCopy(String copy, byte[] request, long deadline) {
+        while (node.now() < deadline && roster.mayServe(copy, node.now())) {
+            CompletableFuture<byte[]> reply =
+                    node.transport().call(copy, Messages.AWAIT_VISIBLE, request, Messages.TIMEOUT);
+            if (!node.fibers().waitFor(reply, deadline - node.now())) return;
+            if (reply.isCompletedExceptionally()) node.fibers().sleep(RETRY_MILLIS);
+            else if (new Decoder(reply.join()).flag()) return;
+        }
+    }
+}

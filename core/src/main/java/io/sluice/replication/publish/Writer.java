@@ -1,0 +1,231 @@
+package io.sluice.replication.publish;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.Manifest;
+import io.sluice.format.Stored;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Moment;
+import io.sluice.shard.DeposedException;
+import io.sluice.shard.Primary;
+import io.sluice.shard.Snapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a node's primary side, under an id that is never used again. It ends for good when it meets a seal or its
+ * disk fails, and all its primaries end with it.
+ */
+public final class Writer {
+    private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
+
+    /** Hears of each stored head before the other nodes do. */
+    @FunctionalInterface
+    public interface Listener {
+        void onPublished(Head head, List<Manifest> manifests, Moment sentAt);
+    }
+
+    private final NodeContext node;
+    private final String id;
+    private final RefreshPhases phases;
+    private final WriterLog log;
+    private final Hints hints;
+    private final Packer packer;
+    private final Publisher publisher;
+    private final WriterCleanup cleanup;
+    private final SortedMap<ShardId, Tenure> tenures = new TreeMap<>();
+    private final Map<ShardId, Throwable> failures = new HashMap<>();
+    private volatile boolean running = true;
+    private long fencedManifests;
+
+    private Writer(NodeContext node, Stored<Head> head, Listener listener) {
+        this.node = node;
+        this.id = head.value().writer();
+        this.phases = new RefreshPhases(node.now());
+        Requests requests = node.bucket().requests(Priority.URGENT, this::running);
+        this.log = new WriterLog(node, id, requests, () -> onSealed("log"));
+        this.hints = new Hints(node, this, listener);
+        this.packer = new Packer(node, this, requests, phases);
+        this.publisher = new Publisher(node, this, hints, requests, head);
+        this.cleanup = new WriterCleanup(node, this);
+    }
+
+    /** Creates the head first: whoever finds this writer in an owner record must have something to seal. */
+    public static Writer create(NodeContext node, Listener listener) {
+        Head head = Head.empty(Keys.newWriterId(node.name(), node.fibers().random()));
+        Requests.Outcome outcome = node.bucket()
+                .requests(Priority.URGENT, () -> true)
+                .write(Keys.head(head.writer()), head.encode(), BlobStore.Condition.ABSENT);
+        if (!(outcome instanceof Requests.Outcome.Won won))
+            throw new CancellationException("the new head was sealed at once");
+        Writer writer = new Writer(node, new Stored<>(head, won.etag()), listener);
+        writer.startFiber(writer.log::run);
+        writer.startFiber(writer.packer::run);
+        writer.startFiber(writer.publisher::run);
+        writer.startFiber(writer.hints::sendHeartbeats);
+        writer.startFiber(writer.cleanup::run);
+        LOG.info("writer {} started", writer.id);
+        return writer;
+    }
+
+    public String id() {
+        return id;
+    }
+
+    public boolean running() {
+        return running;
+    }
+
+    public @Nullable Tenure tenure(ShardId shard) {
+        return tenures.get(shard);
+    }
+
+    /**
+     * Holds a claimed shard until it is released or the writer ends. Throws {@link CancellationException} if the writer
+     * has ended already, and anything else if this shard's disk or index failed. {@code onOpen} is told of the tenure
+     * before it starts.
+     *
+     * @return false if the index was deleted before its primary opened, which leaves the other shards as they were
+     */
+    public boolean hold(Claim claim, Consumer<Tenure> onOpen) {
+        checkRunning();
+        ShardId shard = claim.shard();
+        Tenure tenure = new Tenure(node, this, claim);
+        tenures.put(shard, tenure);
+        onOpen.accept(tenure);
+        Primary primary = null;
+        try {
+            primary = promote(claim, tenure);
+            if (primary == null) return false;
+            claim.records().clear();
+            tenure.run(primary);
+            cleanup.onReleased(tenure);
+        } catch (CancellationException | DeposedException e) {
+            end(String.valueOf(e.getMessage()));
+        } catch (RuntimeException e) {
+            fail(tenure, e);
+        } finally {
+            tenures.remove(shard);
+            log.takeMark(shard);
+            if (primary != null) close(primary, shard);
+        }
+        Throwable failure = failures.remove(shard);
+        if (failure != null) throw new IllegalStateException("the primary of " + shard + " failed", failure);
+        return true;
+    }
+
+    private @Nullable Primary promote(Claim claim, Tenure tenure) {
+        Snapshot base = claim.manifest() == null ? null : claim.manifest().snapshot();
+        TenureLink link = new TenureLink(node.fibers(), this, tenure);
+        try {
+            return node.fibers()
+                    .call(() -> node.host().promote(claim.shard(), claim.term(), base, claim.records(), link));
+        } catch (RuntimeException e) {
+            if (node.host().isDeleted(claim.shard())) return null;
+            throw e;
+        }
+    }
+
+    /** Stops acknowledging and publishing. The head stays as it is, for the next owner to seal. */
+    public void end(String reason) {
+        if (!running) return;
+        running = false;
+        LOG.warn("writer {} ends: {}", id, reason);
+        log.end(new DeposedException("writer " + id + " ended: " + reason));
+        packer.wake();
+        publisher.wake();
+        tenures.values().forEach(Tenure::wake);
+    }
+
+    public WriterFigures figures() {
+        if (!running) return new WriterFigures(1, fencedManifests, 0, 0, 0);
+        return new WriterFigures(
+                0,
+                0,
+                tenures.keySet().stream().mapToLong(log::bytesSinceMark).max().orElse(0),
+                cleanup.backlog(),
+                tenures.values().stream()
+                        .mapToLong(tenure -> tenure.checkpoints().retention().heldCheckpoints())
+                        .max()
+                        .orElse(0));
+    }
+
+    /** Ends on meeting a seal. Whichever fiber meets one first, the same manifests are left unpublished. */
+    public void onSealed(String object) {
+        if (!running) return;
+        fencedManifests = tenures.values().stream()
+                .filter(tenure -> tenure.checkpoints().hasUnpublished())
+                .count();
+        end("its " + object + " is sealed");
+    }
+
+    /** The layout changed, which may add or drop copies. */
+    public void onLayout() {
+        publisher.wake();
+    }
+
+    /** A shard that cannot publish a final checkpoint can leave only by a seal, which ends the others too. */
+    void fail(Tenure tenure, Throwable cause) {
+        if (!running || !tenure.equals(tenures.get(tenure.shard()))) return;
+        failures.put(tenure.shard(), cause);
+        end("the primary of " + tenure.shard() + " failed: " + cause);
+    }
+
+    void checkRunning() {
+        if (!running) throw new CancellationException("writer " + id + " has ended");
+    }
+
+    List<Tenure> tenures() {
+        return List.copyOf(tenures.values());
+    }
+
+    long nextRefreshAfter(ShardId shard, long last, long intervalMillis) {
+        return phases.nextAfter(last, intervalMillis, tenures.headMap(shard).size(), tenures.size());
+    }
+
+    Packer packer() {
+        return packer;
+    }
+
+    WriterLog log() {
+        return log;
+    }
+
+    Publisher publisher() {
+        return publisher;
+    }
+
+    private void close(Primary primary, ShardId shard) {
+        try {
+            node.fibers().perform(primary::close);
+        } catch (RuntimeException e) {
+            LOG.warn("could not close the primary of {}", shard, e);
+        }
+    }
+
+    void startFiber(Runnable body) {
+        node.fibers().start(() -> {
+            try {
+                body.run();
+            } catch (CancellationException _) {
+                // The writer ended while a request was being retried.
+            } catch (BlobException | CorruptDataException e) {
+                end(String.valueOf(e.getMessage()));
+            }
+        });
+    }
+}

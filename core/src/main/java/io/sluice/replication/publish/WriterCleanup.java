@@ -1,0 +1,133 @@
+package io.sluice.replication.publish;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.Succession;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * Deletes what a running writer no longer needs: log slots, packs, and its shards' own objects. Every limit comes from
+ * a head that is known to be stored, so a deposed writer that goes on cleaning deletes nothing that its successor
+ * uses. Listings only suggest candidates.
+ */
+final class WriterCleanup {
+    /** Orphans are rare, and looking for them costs a request per shard. */
+    private static final int ROUNDS_PER_SWEEP = 10;
+
+    /** A shard that was released, and whose copies may still use this writer's packs. */
+    private record Released(ShardId shard, long term, long oldestPack) {}
+
+    private final NodeContext node;
+    private final Writer writer;
+    private final Requests requests;
+    private final List<Released> released = new ArrayList<>();
+    private final Map<Tenure, Long> sweptInRound = new HashMap<>();
+    private long round;
+
+    /** How many log slots and packs, together, are known to be deleted. */
+    private long deletedSlotsAndPacks;
+
+    WriterCleanup(NodeContext node, Writer writer) {
+        this.node = node;
+        this.writer = writer;
+        this.requests = node.bucket().requests(Priority.CLEANUP, writer::running);
+    }
+
+    void onReleased(Tenure tenure) {
+        released.add(new Released(
+                tenure.shard(), tenure.term(), tenure.checkpoints().retention().oldestPack()));
+    }
+
+    void run() {
+        while (writer.running()) {
+            node.fibers().sleep(node.cleanupGraceMillis() / 2);
+            round++;
+            forgetReleased();
+            sweep();
+            deleteGarbage();
+        }
+    }
+
+    /** The log slots and packs that nothing needs and that are not yet deleted. */
+    long backlog() {
+        return Math.max(0, writer.publisher().head().logStart() + oldestPack() - deletedSlotsAndPacks);
+    }
+
+    private void forgetReleased() {
+        Succession succession = new Succession(requests);
+        for (Released past : List.copyOf(released)) {
+            if (!succession.isOver(past.shard(), past.term())) continue;
+            released.remove(past);
+            writer.publisher().forget(past.shard(), past.term());
+        }
+    }
+
+    /** Finds objects and uploads that earlier terms, or requests that landed late, left under the shards. */
+    private void sweep() {
+        sweptInRound.keySet().retainAll(writer.tenures());
+        List<Tenure> due = writer.tenures().stream()
+                .filter(tenure -> tenure.checkpoints().retention().pastEarlierTerms())
+                .filter(tenure ->
+                        round - sweptInRound.getOrDefault(tenure, round - ROUNDS_PER_SWEEP) >= ROUNDS_PER_SWEEP)
+                .toList();
+        if (due.isEmpty()) return;
+        List<BlobStore.Upload> uploads = requests.unfinishedUploads();
+        for (Tenure tenure : due) {
+            sweptInRound.put(tenure, round);
+            requests.list(Keys.segments(tenure.shard())).stream()
+                    .filter(key -> mayJudge(tenure, key))
+                    .forEach(tenure.checkpoints().retention()::onFound);
+            for (BlobStore.Upload upload : uploads) {
+                if (mayJudge(tenure, upload.key()) && !tenure.checkpoints().isUploading(upload.key()))
+                    requests.abort(upload);
+            }
+        }
+    }
+
+    /** An object of a later term belongs to a successor that this writer may not have heard of. */
+    private static boolean mayJudge(Tenure tenure, String key) {
+        Keys.SegmentKey segment = Keys.parseSegmentKey(key);
+        return segment != null && segment.shard().equals(tenure.shard()) && segment.term() <= tenure.term();
+    }
+
+    private void deleteGarbage() {
+        List<String> listed = requests.list(Keys.writer(writer.id()));
+        long logStart = writer.publisher().head().logStart();
+        long oldestPack = oldestPack();
+        List<String> garbage = new ArrayList<>();
+        for (String key : listed) {
+            Keys.WriterKey parsed = Keys.parseWriterKey(key);
+            if (parsed == null) continue;
+            long firstKept = switch (parsed.kind()) {
+                case LOG -> logStart;
+                case PACK -> oldestPack;
+                case HEAD -> 0;
+            };
+            if (parsed.number() < firstKept) garbage.add(key);
+        }
+        for (Tenure tenure : writer.tenures()) {
+            List<String> objects = tenure.checkpoints().garbage();
+            garbage.addAll(objects);
+            tenure.checkpoints().retention().onDeleted(objects);
+        }
+        requests.delete(garbage);
+        deletedSlotsAndPacks = logStart + oldestPack;
+    }
+
+    private long oldestPack() {
+        return LongStream.concat(
+                        writer.tenures().stream()
+                                .mapToLong(tenure ->
+                                        tenure.checkpoints().retention().oldestPack()),
+                        released.stream().mapToLong(Released::oldestPack))
+                .reduce(writer.publisher().packsPublished(), Math::min);
+    }
+}

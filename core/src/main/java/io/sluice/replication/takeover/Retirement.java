@@ -1,0 +1,40 @@
+package io.sluice.replication.takeover;
+
+import io.sluice.blob.Bucket;
+import io.sluice.format.Owner;
+import io.sluice.id.ShardId;
+import io.sluice.runtime.Fibers;
+import java.util.List;
+
+/** Ends a deleted index's shards for good, by a takeover whose owner is the tombstone. */
+public final class Retirement {
+    private final Fibers fibers;
+    private final Takeover takeover;
+
+    public Retirement(Fibers fibers, Bucket bucket) {
+        this.fibers = fibers;
+        this.takeover = new Takeover(fibers, bucket);
+    }
+
+    /** The shards are out of the catalog, so their primaries are releasing them, which spares their writers a seal. */
+    public void retire(List<ShardId> shards) {
+        Takeover.Order order = new Takeover.Order() {
+            @Override
+            public void check(long ownerTerm) {}
+
+            @Override
+            public boolean awaitsRelease() {
+                return true;
+            }
+
+            @Override
+            public void awaitNews(long millis) {
+                // No hints come here. More shards mean longer pauses, so that the polling stays within the budget.
+                fibers.sleep(Math.min(4 * millis, 20L * shards.size()));
+            }
+        };
+        fibers.awaitAll(shards.stream()
+                .map(shard -> fibers.supply(() -> takeover.claim(shard, () -> Owner.TOMBSTONE, order)))
+                .toList());
+    }
+}

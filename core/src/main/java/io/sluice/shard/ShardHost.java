@@ -1,0 +1,30 @@
+package io.sluice.shard;
+
+import io.sluice.id.ShardId;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's disk and indexing side, as replication sees it. Methods may block, and run on worker threads. */
+public interface ShardHost {
+    /** Opens the shard's folder, keeping whatever it holds. A shard is open at most once at a time. */
+    ShardStorage open(ShardId shard) throws IOException;
+
+    /** Returns once this node knows the index's mapping at that version or a later one. */
+    void requireMapping(ShardId shard, long mappingVersion) throws IOException;
+
+    /**
+     * Opens a primary on the shard's open storage, which holds every file of {@code base}.
+     *
+     * @param base null for a new shard
+     * @param records the log to replay, in order. The first ones may already be in {@code base}.
+     */
+    Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
+            throws IOException;
+
+    /** Whether the shard's index is known to be deleted, which is final. It does not block. */
+    boolean isDeleted(ShardId shard);
+
+    /** How often the shard publishes, in milliseconds, or -1 for only on request. It does not block. */
+    long refreshIntervalMillis(ShardId shard);
+}

@@ -1,0 +1,61 @@
+package io.sluice.shard;
+
+import io.sluice.id.CheckpointId;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One shard's local files and the reader over them. A copy and a primary on one node share it. It is thread-safe, and
+ * its methods may block unless they say otherwise.
+ */
+public interface ShardStorage {
+    /** Whether the file is here whole. One left by an earlier process is checked first, and deleted if it is bad. */
+    boolean has(IndexFile file) throws IOException;
+
+    /**
+     * Starts to receive a file, or continues from the bytes that an earlier download left. One at a time per file.
+     *
+     * @param stripes into how many equal ranges to divide it, which may then be filled side by side
+     */
+    Download download(IndexFile file, int stripes) throws IOException;
+
+    /** Reads part of a file that a {@link Primary.Capture} or a held merge keeps alive. */
+    InputStream read(IndexFile file, long offset, long length) throws IOException;
+
+    /** Opens and pages in a merged segment that a later checkpoint will use. Its files are here. */
+    void warm(List<IndexFile> segment) throws IOException;
+
+    /** Swaps the reader atomically. Every file is here, and the id is after the one served so far. */
+    void serve(CheckpointId id, Snapshot snapshot) throws IOException;
+
+    /** Deletes files and partial downloads that are not named here, once no reader and no primary uses them. */
+    void keepOnly(Set<String> fileNames) throws IOException;
+
+    /** The oldest checkpoint that a reader still holds, or {@link CheckpointId#NONE}. It does not block. */
+    CheckpointId oldestInUse();
+
+    /** Searches under way finish first, in the background. The files stay, and the shard may be opened again at once. */
+    void close() throws IOException;
+
+    /** A file on its way in. Closing it unfinished keeps the bytes so far. */
+    interface Download extends Closeable {
+        /** In the order of the file. There are none if the file is here whole already. */
+        List<? extends Stripe> stripes();
+
+        /** Checks length and checksum. On a mismatch it drops the bytes and throws {@link CorruptDataException}. */
+        void finish() throws IOException;
+    }
+
+    /** A range of a file that is filled from its start, by one thread at a time. */
+    interface Stripe {
+        /** The offset in the file of the first byte that it lacks. It does not block. */
+        long position();
+
+        long end();
+
+        void append(byte[] bytes, int offset, int length) throws IOException;
+    }
+}

@@ -1,0 +1,71 @@
+package io.sluice.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.cluster.NodeStatus.CopyStatus;
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StatusDeltaTest {
+    @Test
+    void aStatusIsRebuiltFromAnyEarlierOne() {
+        NodeStatus before = status(100, 1, false);
+        NodeStatus after = status(60, 2, false);
+        assertThat(StatusDelta.read(before, new Decoder(difference(before, after))))
+                .isEqualTo(after);
+        assertThat(StatusDelta.read(StatusDelta.NOTHING, new Decoder(difference(StatusDelta.NOTHING, after))))
+                .isEqualTo(after);
+    }
+
+    @Test
+    void refreshesOfHealthyCopiesCostTheControllerNothing() {
+        byte[] sent = difference(
+                StatusDelta.forController(status(100, 1, true)), StatusDelta.forController(status(100, 2, true)));
+        assertThat(sent).hasSameSizeAs(difference(status(0, 1, true), status(0, 1, true)));
+    }
+
+    private static byte[] difference(NodeStatus before, NodeStatus after) {
+        Encoder out = new Encoder();
+        StatusDelta.write(before, after, out);
+        return out.toBytes();
+    }
+
+    private static NodeStatus status(int shards, long refresh, boolean serving) {
+        List<ShardId> ids = IntStream.range(0, shards)
+                .mapToObj(number -> new ShardId("a", number))
+                .toList();
+        CheckpointId at = new CheckpointId(3, refresh);
+        return new NodeStatus(
+                5,
+                6,
+                7,
+                8.5,
+                9.5,
+                ids,
+                ids.stream()
+                        .map(id -> new CopyStatus(
+                                id,
+                                at,
+                                at,
+                                serving,
+                                refresh,
+                                refresh - 1,
+                                1_000 * refresh,
+                                9,
+                                100 * refresh,
+                                serving ? null : "full"))
+                        .toList(),
+                ids.stream()
+                        .map(id -> new PrimaryStatus(id, PrimaryState.ACTIVE, 3, at, 2))
+                        .toList(),
+                40,
+                true);
+    }
+}

@@ -1,0 +1,95 @@
+package io.sluice.cluster.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.NodeStatus;
+import io.sluice.id.ShardId;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class AnnouncementsTest {
+    private final PlannedCluster cluster = new PlannedCluster(4, 3).index("a", 5, 3);
+    private final String writer = cluster.writers().iterator().next();
+    private final List<String> replicas =
+            List.copyOf(cluster.layout().shards().get(new ShardId("a", 0)).replicas());
+    private final String restarted = replicas.getFirst();
+
+    @Test
+    void copiesStartAsTheirNodeWarmsUp() {
+        restartCold();
+        cluster.run(Duration.ofMinutes(5));
+        assertThat(started()).isZero();
+        for (int copies = 1; copies <= 5; copies++) {
+            warmTo(restarted, copies * NodeStatus.WARM / 5);
+            assertThat(started()).isEqualTo(copies);
+        }
+        cluster.assertHealthy();
+    }
+
+    @Test
+    void halfStartEarlyForOverloadedReplicasAndAllWhenNoneIsLeft() {
+        restartCold();
+        cluster.change(replicas.get(1), node -> node.overloaded = true);
+        assertThat(started()).isZero();
+        cluster.kill(replicas.get(2));
+        assertThat(started()).isEqualTo(3);
+        cluster.kill(replicas.get(1));
+        assertThat(started()).isEqualTo(5);
+    }
+
+    @Test
+    void oneReplicaThatCopesCarriesTheShard() {
+        cluster.kill(replicas.getLast());
+        restartCold();
+        assertThat(started()).isZero();
+    }
+
+    @Test
+    void coldNodesDoNotWaitForEachOther() {
+        replicas.forEach(node -> warmTo(node, 20));
+        restartCold();
+        assertThat(started()).isEqualTo(5);
+    }
+
+    @Test
+    void theOnlyReplicaDoesNotWait() {
+        cluster.index("a", 5, 1);
+        restartCold();
+        assertThat(cluster.copiesOn(restarted)).isNotEmpty();
+        cluster.assertHealthy();
+    }
+
+    @Test
+    void theNextControllerGoesOnFromTheSameStep() {
+        restartCold();
+        warmTo(restarted, 40);
+        cluster.elect(writer, cluster.layout());
+        assertThat(started()).isEqualTo(2);
+    }
+
+    @Test
+    void aNodeThatIsWarmingUpIsTheLastChoiceAsWriter() {
+        restartCold();
+        cluster.run(Duration.ofSeconds(45));
+        cluster.kill(writer);
+        assertThat(cluster.settle().writers()).hasSize(1).doesNotContain(restarted, writer);
+    }
+
+    private void restartCold() {
+        cluster.kill(restarted);
+        cluster.settle().start(restarted, 0);
+        cluster.settle();
+    }
+
+    private void warmTo(String name, int warmth) {
+        cluster.change(name, node -> node.warmth = warmth);
+        cluster.settle();
+    }
+
+    private long started() {
+        return cluster.settle().layout().shards().values().stream()
+                .filter(shard -> !shard.loading().contains(restarted))
+                .count();
+    }
+}

@@ -1,0 +1,150 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.Layout.Assignment;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.cluster.NodeStatus.CopyStatus;
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** One run of a node's replication side, reduced to how it answers orders. Each {@link #step} is a moment of its time. */
+final class FakeReplication {
+    static final long SHARD_BYTES = 1L << 30;
+    private static final int STEPS_TO_LOAD = 3;
+
+    record Owner(long term, FakeReplication node, boolean released) {}
+
+    /** The owner records, and how many takeovers had to seal a writer. */
+    static final class Bucket {
+        final Map<ShardId, Owner> owners = new HashMap<>();
+        int seals;
+        int downloads;
+    }
+
+    final String name;
+    final Set<ShardId> disk;
+    long storeFailingMillis;
+    long freeDiskBytes = 1L << 50;
+    boolean diskFailed;
+    boolean primariesFail;
+    boolean stalled;
+    boolean slow;
+    boolean overloaded;
+    /** Its copies keep their checkpoint, but get no newer one. */
+    boolean heldBack;
+
+    long lagMillis;
+    int warmth = NodeStatus.WARM;
+    Predicate<ShardId> merging = _ -> false;
+
+    private final Bucket bucket;
+    private final Map<ShardId, Integer> stepsLeft = new HashMap<>();
+    private long bytesFetched;
+    private boolean busy;
+
+    FakeReplication(String name, Bucket bucket, Set<ShardId> disk) {
+        this.name = name;
+        this.bucket = bucket;
+        this.disk = disk;
+    }
+
+    /** Whether another step could change its status, even with the same layout. */
+    boolean isBusy() {
+        return busy;
+    }
+
+    NodeStatus step(Layout layout, Collection<ShardId> assigned) {
+        synchronized (bucket) {
+            busy = false;
+            for (ShardId shard : List.copyOf(stepsLeft.keySet())) {
+                if (assigned.contains(shard)) continue;
+                release(shard);
+                stepsLeft.remove(shard);
+                disk.remove(shard);
+            }
+            List<CopyStatus> copies = new ArrayList<>();
+            List<PrimaryStatus> primaries = new ArrayList<>();
+            for (ShardId shard : assigned) {
+                Assignment order = layout.shards().get(shard);
+                if (name.equals(order.primary())) primaries.add(lead(shard, order));
+                else release(shard);
+                copies.add(follow(shard));
+            }
+            return new NodeStatus(
+                    storeFailingMillis,
+                    freeDiskBytes,
+                    1L << 50,
+                    0,
+                    0,
+                    List.copyOf(disk),
+                    copies,
+                    primaries,
+                    warmth,
+                    overloaded);
+        }
+    }
+
+    private PrimaryStatus lead(ShardId shard, Assignment order) {
+        Owner owner = bucket.owners.getOrDefault(shard, new Owner(0, null, true));
+        PrimaryState state = PrimaryState.ACTIVE;
+        if (primariesFail) {
+            state = PrimaryState.FAILED;
+        } else if (!equals(owner.node()) || owner.released()) {
+            if (owner.term() > order.replacesTerm()) {
+                state = PrimaryState.ORDER_VOID;
+            } else if (storeFailingMillis > 0 || (order.handOver() && !owner.released())) {
+                state = PrimaryState.TAKING_OVER;
+                busy = true;
+            } else {
+                if (!owner.released()) bucket.seals++;
+                owner = new Owner(owner.term() + 1, this, false);
+                bucket.owners.put(shard, owner);
+            }
+        }
+        return new PrimaryStatus(
+                shard, state, owner.term(), new CheckpointId(owner.term(), 1), merging.test(shard) ? 1 : 0);
+    }
+
+    private void release(ShardId shard) {
+        Owner owner = bucket.owners.get(shard);
+        if (owner != null && equals(owner.node()) && storeFailingMillis == 0)
+            bucket.owners.put(shard, new Owner(owner.term(), this, true));
+    }
+
+    private CopyStatus follow(ShardId shard) {
+        if (!stepsLeft.containsKey(shard)) {
+            boolean download = disk.add(shard);
+            if (download) bucket.downloads++;
+            stepsLeft.put(shard, download ? STEPS_TO_LOAD : 1);
+        }
+        Owner owner = bucket.owners.get(shard);
+        if (owner != null && !stalled && stepsLeft.get(shard) > 0) {
+            bytesFetched++;
+            if (!slow) stepsLeft.merge(shard, -1, Integer::sum);
+        }
+        boolean loaded = stepsLeft.get(shard) == 0 && !diskFailed;
+        boolean serving = loaded && !heldBack;
+        busy |= !serving;
+        CheckpointId applied = loaded ? new CheckpointId(owner.term(), 1) : CheckpointId.NONE;
+        return new CopyStatus(
+                shard,
+                applied,
+                applied,
+                serving,
+                lagMillis,
+                0,
+                SHARD_BYTES,
+                0,
+                bytesFetched,
+                diskFailed ? "no space left" : null);
+    }
+}

@@ -1,0 +1,75 @@
+package io.sluice.replication.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.id.CheckpointId;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import io.sluice.shard.Freshness;
+import org.junit.jupiter.api.Test;
+
+final class ProofsTest implements Clock {
+    private final Proofs proofs = new Proofs();
+    private long millis;
+    private long wallMillis;
+
+    @Test
+    void aProofCountsOnceItsCheckpointIsAppliedAndAgesFromTheRead() {
+        proofs.onApplied(id(1));
+        proofs.onRead(id(2), Moment.now(this));
+        assertThat(proofs.serving()).isFalse();
+
+        millis += Freshness.LIMIT_MILLIS;
+        proofs.onApplied(id(2));
+        assertThat(proofs.serving()).isTrue();
+        millis++;
+        assertThat(proofs.serving()).isFalse();
+    }
+
+    @Test
+    void aSlowReadDoesNotReplaceALaterOne() {
+        Moment early = Moment.now(this);
+        millis += 5_000;
+        Moment late = Moment.now(this);
+        proofs.onApplied(id(1));
+        proofs.onRead(id(1), late);
+        proofs.onRead(id(1), early);
+        assertThat(proofs.proven()).isEqualTo(late);
+    }
+
+    @Test
+    void aProofBelowTheFloorIsKeptUntilTheFloorIsApplied() {
+        proofs.onApplied(id(1));
+        proofs.raiseFloor(id(3));
+        proofs.raiseFloor(id(2));
+        proofs.onRead(id(1), Moment.now(this));
+        proofs.onApplied(id(2));
+        assertThat(proofs.serving()).isFalse();
+
+        proofs.onApplied(id(3));
+        assertThat(proofs.serving()).isTrue();
+    }
+
+    @Test
+    void theWallClockAloneStopsServingButDoesNotCountAsALapse() {
+        proofs.onApplied(id(1));
+        proofs.onRead(id(1), Moment.now(this));
+        wallMillis += Freshness.LIMIT_MILLIS + 1;
+        assertThat(proofs.serving()).isFalse();
+        assertThat(proofs.lapsed(millis)).isFalse();
+    }
+
+    @Override
+    public long millis() {
+        return millis;
+    }
+
+    @Override
+    public long wallMillis() {
+        return wallMillis;
+    }
+
+    private static CheckpointId id(long number) {
+        return new CheckpointId(1, number);
+    }
+}

@@ -1,0 +1,190 @@
+package io.sluice.bench;
+
+import static io.sluice.option.Arguments.require;
+
+import io.sluice.bench.traffic.Marketplace;
+import io.sluice.bench.traffic.Part;
+import io.sluice.bench.traffic.SearchStream;
+import io.sluice.option.Arguments.MistakeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The index and the traffic. What is not given follows from the scale. */
+final class TrafficOptions {
+    private static final int FULL_SHARDS = 400;
+    private static final int FULL_UPDATES_PER_SECOND = 25_000;
+    private static final int FULL_SEARCHES_PER_SECOND = 80_000;
+    private static final int ITEMS_PER_SHARD = 62_500;
+
+    enum Destination {
+        REPLICA,
+        ANY
+    }
+
+    @Option(names = "--seed", description = "Decides the items and the traffic.")
+    long seed = 1;
+
+    @Option(names = "--scale", description = "Share of 400 shards, 25,000 updates/s and 80,000 searches/s.")
+    String scale = "1/25";
+
+    @Option(names = "--index", description = "The index. One that an earlier bench made is replaced.")
+    String index = "sluice-bench";
+
+    @Option(names = "--items", description = "Items in the catalog; 62,500 a shard if not given.")
+    @Nullable
+    Integer items;
+
+    @Option(names = "--shards", description = "Number of shards.")
+    @Nullable
+    Integer shards;
+
+    @Option(names = "--replicas", description = "Replicas of each shard.")
+    int replicas = 3;
+
+    @Option(names = "--refresh", defaultValue = "1s", description = "The index's refresh interval.")
+    Duration refresh = Duration.ofSeconds(1);
+
+    @Option(names = "--index-setting", paramLabel = "NAME=VALUE", description = "One more setting for the new index.")
+    Map<String, String> indexSettings = new TreeMap<>();
+
+    @Option(
+            names = "--reuse",
+            description = "Use the index as an earlier bench left it, with its items, shards and refresh.")
+    boolean reuse;
+
+    @Option(names = "--age", paramLabel = "UPDATES", description = "Send this many updates at full speed first.")
+    long ageingUpdates;
+
+    @Option(names = "--updates", description = "Updates per second.")
+    @Nullable
+    Double updates;
+
+    @Option(names = "--searches", description = "Searches per second.")
+    @Nullable
+    Double searches;
+
+    @Option(names = "--markers", description = "Samples of freshness per second.")
+    double markers = 10;
+
+    @Option(names = "--warm-up", defaultValue = "30s", description = "Traffic before the measured window.")
+    Duration warmUp = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--ramp",
+            defaultValue = "0s",
+            description = "The start of the warm-up, in which traffic rises from nothing.")
+    Duration ramp = Duration.ZERO;
+
+    @Option(names = "--duration", defaultValue = "60s", description = "The measured window.")
+    Duration duration = Duration.ofSeconds(60);
+
+    @Option(
+            names = "--only",
+            paramLabel = "KIND",
+            description = "One kind of search: text, filter-sort, facet or catalog.")
+    String only = "standard";
+
+    @Option(names = "--never-repeat", description = "Make every search unlike any other.")
+    boolean neverRepeat;
+
+    @Option(names = "--send-to", description = "Where a routed search goes: straight to a replica, or to any node.")
+    Destination destination = Destination.REPLICA;
+
+    @Option(
+            names = "--burst",
+            paramLabel = "3x@60+120",
+            description = "Three times the traffic from second 60, for 120 seconds.")
+    List<String> bursts = new ArrayList<>();
+
+    @Option(
+            names = "--hot-shard",
+            paramLabel = "10x@60+30",
+            description = "The same, for one shard's share of the traffic.")
+    List<String> hotShardBursts = new ArrayList<>();
+
+    @Option(
+            names = "--force-merge-at",
+            paramLabel = "SECOND",
+            description = "Merge every shard to one segment at this second of the window.")
+    @Nullable
+    Integer forceMergeSecond;
+
+    @Option(
+            names = "--part",
+            paramLabel = "I/N",
+            description = "Send only this part of the traffic, as one of N generators.")
+    String part = "1/1";
+
+    @Option(names = "--threads", description = "Threads that search; 0 for one per 1,600 searches a second, up to 16.")
+    int threads;
+
+    void validate() {
+        require(index.matches("[a-z0-9][a-z0-9_.-]{0,199}"), "--index takes lowercase letters, digits and . _ -");
+        require(shards() >= 1 && replicas >= 0, "--shards must be at least 1, and --replicas at least 0");
+        require(
+                items() >= (long) Marketplace.MIN_ITEMS * part().count() && items() <= Marketplace.MAX_ITEMS,
+                "--items must be from 1,000 for each part to 2,000,000,000");
+        require(
+                Stream.of(updatesPerSecond(), searchesPerSecond(), markers).allMatch(rate -> rate >= 0 && rate <= 1e7),
+                "--updates, --searches and --markers must be from 0 to 10,000,000");
+        require(
+                ageingUpdates >= 0 && threads >= 0 && threads <= 256,
+                "--age cannot be negative, and --threads is from 0 to 256");
+        require(refresh.isPositive(), "--refresh must be above 0");
+        require(
+                duration.toSeconds() >= 1 && duration.toMillisPart() == 0 && warmUp.toMillisPart() == 0,
+                "--duration and --warm-up are whole seconds, and --duration at least one");
+        require(
+                forceMergeSecond == null || (forceMergeSecond >= 0 && forceMergeSecond < duration.toSeconds()),
+                "--force-merge-at must be a second within --duration");
+        require(
+                Stream.concat(bursts.stream(), hotShardBursts.stream())
+                        .map(Burst::parse)
+                        .allMatch(burst -> burst.startSecond() < duration.toSeconds()),
+                "a burst must start within --duration");
+        mix();
+    }
+
+    int shards() {
+        return shards != null ? shards : (int) Math.max(1, Math.round(FULL_SHARDS * scale()));
+    }
+
+    int items() {
+        return items != null ? items : (int) Math.min(Integer.MAX_VALUE, (long) ITEMS_PER_SHARD * shards());
+    }
+
+    double updatesPerSecond() {
+        return updates != null ? updates : FULL_UPDATES_PER_SECOND * scale();
+    }
+
+    double searchesPerSecond() {
+        return searches != null ? searches : FULL_SEARCHES_PER_SECOND * scale();
+    }
+
+    Part part() {
+        return Part.parse(part);
+    }
+
+    SearchStream.Mix mix() {
+        return Stream.of(SearchStream.Mix.values())
+                .filter(mix -> mix.name().replace('_', '-').equalsIgnoreCase(only))
+                .findFirst()
+                .orElseThrow(() -> new MistakeException("--only takes text, filter-sort, facet or catalog"));
+    }
+
+    private double scale() {
+        require(
+                scale.matches("\\d{1,4}(\\.\\d+)?(/[1-9]\\d{0,5})?"),
+                "--scale is a number or a fraction, such as 1/25");
+        int slash = scale.indexOf('/');
+        return slash < 0
+                ? Double.parseDouble(scale)
+                : Double.parseDouble(scale.substring(0, slash)) / Integer.parseInt(scale.substring(slash + 1));
+    }
+}

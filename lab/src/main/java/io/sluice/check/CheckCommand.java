@@ -1,0 +1,152 @@
+package io.sluice.check;
+
+import static io.sluice.option.Arguments.require;
+
+import io.sluice.check.fault.FaultKind;
+import io.sluice.check.fault.Faults;
+import io.sluice.check.fault.Rig;
+import io.sluice.check.history.Event;
+import io.sluice.check.history.HistoryFile;
+import io.sluice.check.history.StoreJournal;
+import io.sluice.check.judge.Judge;
+import io.sluice.check.judge.Limits;
+import io.sluice.check.judge.Verdict;
+import io.sluice.check.load.Load;
+import io.sluice.json.Json;
+import io.sluice.launch.PortBlock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "check",
+        description =
+                "Starts a cluster, breaks it under load, and judges what clients and the store saw against each promise.",
+        subcommands = {RecordCommand.class, ExtractCommand.class, JudgeCommand.class})
+public final class CheckCommand implements Callable<Integer> {
+    /** The promise is "about ten". */
+    private static final int CLEANUP_GRACE_PERIODS = 20;
+
+    private static final int RESTING_GRACE_PERIODS = 3;
+
+    @Mixin
+    private LoadOptions load;
+
+    @Option(
+            names = "--dir",
+            description = "A new or empty directory for the cluster and the evidence. Default: a temporary one.")
+    private @Nullable Path chosenDirectory;
+
+    @Option(names = "--nodes", description = "Number of nodes, at least 3.")
+    private int nodes = 5;
+
+    @Option(names = "--port", description = "The first port; 0 for any free ones.")
+    private int port;
+
+    @Option(
+            names = "--cleanup-grace",
+            defaultValue = "3s",
+            description = "The nodes' option. Short, so that cleanup runs.")
+    private Duration grace;
+
+    @Option(names = "--faults", split = ",", description = "Only these, of: ${COMPLETION-CANDIDATES}.")
+    private List<FaultKind> only = new ArrayList<>();
+
+    @Option(names = "--without", split = ",", description = "Faults to leave out.")
+    private List<FaultKind> without = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        load.validate();
+        require(nodes >= 3, "--nodes must be at least 3");
+        Path directory = emptyDirectory();
+        Path clients = directory.resolve("clients.jsonl");
+        Path store = directory.resolve("store.jsonl");
+        Limits limits = Limits.of(Duration.ZERO, grace);
+        say("seed " + load.seed + ", evidence in " + directory);
+        try (PortBlock ports = port == 0 ? PortBlock.reserve() : null;
+                HistoryFile history = new HistoryFile(clients);
+                Rig rig = new Rig(directory, history)) {
+            run(rig, history, ports == null ? port : ports.first());
+            awaitCleanup(rig, history, limits);
+            try (HistoryFile stored = new HistoryFile(store)) {
+                StoreJournal.read(rig.journal()).forEach(stored::add);
+            }
+        }
+        Verdict verdict = Judge.judge(HistoryFile.read(List.of(clients, store)), limits);
+        if (verdict.result() == Verdict.Result.PASS) IOUtils.rm(directory.resolve("data"));
+        return JudgeCommand.report(
+                verdict, Json.object().put("seed", load.seed).put("seconds", load.duration.toSeconds()));
+    }
+
+    private void run(Rig rig, HistoryFile history, int firstPort) throws IOException, InterruptedException {
+        List<FaultKind> kinds = Arrays.stream(FaultKind.values())
+                .filter(kind -> (only.isEmpty() || only.contains(kind)) && !without.contains(kind))
+                .toList();
+        rig.start(
+                List.of(
+                        "--nodes=" + nodes,
+                        "--port=" + firstPort,
+                        "--heap=768m",
+                        "--processors=2",
+                        "--java-opts=-XX:TieredStopAtLevel=1",
+                        "--node-arg=--cleanup-grace=" + grace.toMillis() + "ms",
+                        "--node-arg=--replace-after=15s",
+                        "--node-arg=--slow-start=10s",
+                        "--store-arg=--seed=" + load.seed),
+                kinds.contains(FaultKind.CLOCK_JUMP));
+        Load clients = new Load("check", history, rig.nodes(), load.shards);
+        say("load and faults for " + load.duration.toSeconds() + " s");
+        try (Faults _ = new Faults(rig, kinds, load.seed, CheckCommand::say)) {
+            clients.run(load.seed, load.rate, load.duration);
+        }
+        say("healed; waiting for recovery");
+        rig.reviveCrashed();
+        clients.audit();
+    }
+
+    private void awaitCleanup(Rig rig, HistoryFile history, Limits limits) throws IOException, InterruptedException {
+        say("waiting for cleanup");
+        long start = HistoryFile.now();
+        Instant deadline = Instant.now().plus(grace.multipliedBy(CLEANUP_GRACE_PERIODS));
+        while (Instant.now().isBefore(deadline) && !isCleanAndAtRest(rig, limits)) Thread.sleep(grace);
+        history.add(new Event.Quiet(start, HistoryFile.now(), rig.unfinishedUploads()));
+        rig.reviveCrashed();
+    }
+
+    /** A bucket can be clean for a moment and then not, since files are stored again after two grace periods. */
+    private static boolean isCleanAndAtRest(Rig rig, Limits limits) throws IOException {
+        long restingSince = HistoryFile.now() - RESTING_GRACE_PERIODS * limits.grace();
+        List<Event> events = StoreJournal.read(rig.journal());
+        return events.stream().noneMatch(event -> event instanceof Event.Stored stored && stored.time() > restingSince)
+                && Judge.garbage(events, limits).isEmpty()
+                && rig.unfinishedUploads() == 0;
+    }
+
+    private Path emptyDirectory() throws IOException {
+        if (chosenDirectory == null) return Files.createTempDirectory("sluice-check-");
+        try (Stream<Path> files = Files.list(Files.createDirectories(chosenDirectory))) {
+            require(files.findAny().isEmpty(), chosenDirectory + " is not empty");
+        }
+        return chosenDirectory.toAbsolutePath().normalize();
+    }
+
+    private static void say(String progress) {
+        System.out.println(LocalTime.now(ZoneId.systemDefault()).truncatedTo(ChronoUnit.MILLIS) + " " + progress);
+    }
+}

@@ -1,0 +1,271 @@
+package io.sluice.check.fault;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.check.fault.Network.Cut;
+import io.sluice.check.fault.Placement.Copy;
+import io.sluice.check.history.Event;
+import io.sluice.check.history.HistoryFile;
+import io.sluice.check.load.Load;
+import io.sluice.json.Json;
+import io.sluice.launch.Member;
+import io.sluice.launch.Member.Role;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** One fault, from breaking to healing. Each method says what it did, or nothing if another fault had its target. */
+final class Fault {
+    private static final String HOSTILE = """
+            {"errorRate": %s, "lostReplyRate": %s, "lateWriteRate": %2$s, "cutBodyRate": %2$s, "listDelayMs": 30000}""";
+
+    /** What happens while something is broken. */
+    private interface Meanwhile {
+        String run() throws IOException, InterruptedException;
+    }
+
+    private interface DiskChange {
+        void apply(Member stopped) throws IOException;
+    }
+
+    private final Rig rig;
+    private final RandomGenerator random;
+    private final CountDownLatch over;
+    private final List<String> nodes;
+    private final List<String> coordinators;
+    private final Placement placement;
+
+    Fault(Rig rig, RandomGenerator random, CountDownLatch over) {
+        this.rig = rig;
+        this.random = random;
+        this.over = over;
+        nodes = rig.names(Role.NODE);
+        coordinators = rig.names(Role.COORDINATOR);
+        placement = new Placement(rig, nodes);
+    }
+
+    String inject(FaultKind kind) throws IOException, InterruptedException {
+        String primary = any(placement.primaryHolders());
+        String node = any(List.of(primary, primary, placement.controller(), any(nodes)));
+        return switch (kind) {
+            case KILL -> killed(List.of(primary), _ -> {}, () -> hold(0, 8));
+            case TERMINATE -> terminate(node);
+            case PAUSE -> paused(node, () -> hold(1, any(List.of(5, 20, 20, 60))));
+            case DOUBLE_FAILOVER -> killed(List.of(primary), _ -> {}, () -> hold(0, 1) + strikeSuccessor(primary));
+            case ZOMBIE -> zombie(primary);
+            case EMPTY_DISK -> killed(List.of(node), Disks::wipe, () -> hold(0, 3));
+            case OLD_DISK -> killed(List.of(node), Disks::swapWithOld, () -> hold(0, 3));
+            case DAMAGED_FILES -> damageFiles(node);
+            case WIPE_ALL -> killed(concat(coordinators, nodes), Disks::wipe, () -> "");
+            // It still has the store and its clients, so only the seals can stop it.
+            case ISOLATE -> cut(List.of(primary), concat(coordinators, nodes), true, () -> hold(6, 20));
+            case PARTITION -> partition(node);
+            case RESET_CONNECTIONS -> resetConnections();
+            case COORDINATOR_MEMBER ->
+                random.nextInt(3) == 0
+                        ? paused(any(coordinators), () -> hold(1, 15))
+                        : killed(
+                                List.of(any(coordinators)),
+                                random.nextBoolean() ? Disks::wipe : Disks::swapWithOld,
+                                () -> hold(0, 8));
+            case COORDINATOR_WIPE -> killed(coordinators, Disks::wipe, () -> hold(0, 12));
+            case CLOCK_JUMP -> jumpClock(any(Rig.NODES_WITH_SETTABLE_CLOCKS));
+            case STORE_RESTART -> restartStore();
+            case STORE_OUTAGE ->
+                withRule("{\"outage\": \"%s\"}".formatted(any(List.of("refuse", "blackhole"))), () -> hold(1, 14));
+            case HOSTILE_STORE ->
+                withRule(
+                        random.nextBoolean() ? HOSTILE.formatted(0.01, 0.001) : HOSTILE.formatted(0.1, 0.05),
+                        () -> hold(5, 20));
+            case STALLED_FETCH ->
+                withRule(
+                        rule(any(placement.replicaHolders()), "GET", "/(packs|segments)/", "\"outage\": \"blackhole\""),
+                        () -> hold(14, 25));
+            case STALLED_PUBLISH ->
+                withRule(
+                        rule(primary, "PUT", any(List.of("/head$", "/packs/", "/log/")), "\"errorRate\": 1"),
+                        () -> hold(5, 20));
+            case MOVE -> move();
+            case REPLICA_COUNT -> changeReplicas();
+        };
+    }
+
+    private String strikeSuccessor(String dead) throws IOException, InterruptedException {
+        String next = any(nodes.stream().filter(node -> !node.equals(dead)).toList());
+        List<String> heirs = placement.heirsOf(dead);
+        if (!heirs.isEmpty()) next = any(heirs);
+        return switch (random.nextInt(3)) {
+            case 0 -> killed(List.of(next), _ -> {}, () -> hold(0, 5));
+            case 1 -> paused(next, () -> hold(4, 10));
+            default -> move() + hold(0, 5);
+        };
+    }
+
+    /** The store parks one of the primary's writes, and applies it only after the failover and some cleanup. */
+    private String zombie(String primary) throws IOException, InterruptedException {
+        String rule = rule(primary, "PUT", any(List.of("/head$", "/head$", "/packs/", "/log/")), "\"hold\": true");
+        return withRule(rule, () -> hold(1.2, 2) + paused(primary, () -> hold(6, 20)));
+    }
+
+    private String partition(String node) throws IOException, InterruptedException {
+        List<String> side = random.nextInt(4) == 0 ? List.of(node, any(nodes)) : List.of(node);
+        List<String> store = List.of(Rig.STORE);
+        List<String> others = any(List.of(
+                nodes,
+                List.of(any(nodes)),
+                store,
+                store,
+                coordinators,
+                concat(nodes, store),
+                concat(concat(nodes, store), coordinators)));
+        Meanwhile hold = () -> hold(3, 22);
+        return switch (random.nextInt(3)) {
+            case 0 -> cut(side, others, false, hold);
+            case 1 -> cut(others, side, false, hold);
+            default -> cut(side, others, true, hold);
+        };
+    }
+
+    private String cut(List<String> from, List<String> to, boolean bothWays, Meanwhile meanwhile)
+            throws IOException, InterruptedException {
+        List<Cut> cuts = new ArrayList<>();
+        for (String sender : from) {
+            for (String receiver : to) {
+                if (sender.equals(receiver)) continue;
+                cuts.add(new Cut(sender, receiver));
+                if (bothWays) cuts.add(new Cut(receiver, sender));
+            }
+        }
+        rig.network.cut(cuts);
+        String more = meanwhile.run();
+        rig.network.mend(cuts);
+        return "cut %s %s %s. %s".formatted(from, bothWays ? "<->" : "->", to, more);
+    }
+
+    private String resetConnections() throws InterruptedException {
+        int times = random.nextInt(1, 8);
+        for (int i = 0; i < times; i++) {
+            rig.network.reset();
+            hold(0, 1);
+        }
+        return times + " times. ";
+    }
+
+    private String killed(List<String> names, DiskChange change, Meanwhile meanwhile)
+            throws IOException, InterruptedException {
+        if (!rig.claim(names)) return "";
+        for (String name : names) rig.cluster.kill(name);
+        String more = meanwhile.run();
+        for (String name : names) change.apply(rig.cluster.member(name));
+        rig.launch(names);
+        rig.release(names);
+        return "killed " + names + ". " + more;
+    }
+
+    private String terminate(String name) throws IOException, InterruptedException {
+        if (!rig.claim(List.of(name))) return "";
+        rig.cluster.terminate(name);
+        rig.launch(List.of(name));
+        rig.release(List.of(name));
+        return "stopped " + name + ". ";
+    }
+
+    private String paused(String name, Meanwhile meanwhile) throws IOException, InterruptedException {
+        if (!rig.claim(List.of(name))) return "";
+        rig.cluster.pause(name);
+        // The signal takes a moment to reach every thread.
+        Thread.sleep(200);
+        long start = HistoryFile.now();
+        String more = meanwhile.run();
+        rig.history.add(new Event.Pause(name, start, HistoryFile.now()));
+        rig.cluster.resume(name);
+        rig.release(List.of(name));
+        return "paused " + name + ". " + more;
+    }
+
+    private String damageFiles(String node) throws IOException, InterruptedException {
+        List<String> damage = new ArrayList<>();
+        return killed(List.of(node), stopped -> damage.addAll(Disks.damage(stopped, random)), () -> "")
+                + String.join(", ", damage);
+    }
+
+    /** Half the time the node also loses the store, so that it must refuse whatever its wall clock says. */
+    private String jumpClock(String node) throws IOException, InterruptedException {
+        int seconds = any(List.of(-86_400, -600, -20, 20, 600, 86_400));
+        Meanwhile jump = () -> {
+            rig.clocks.set(node, seconds);
+            hold(5, 16);
+            rig.clocks.set(node, 0);
+            return "%s by %+d s. ".formatted(node, seconds);
+        };
+        return random.nextBoolean() ? jump.run() : cut(List.of(node), List.of(Rig.STORE), true, jump);
+    }
+
+    private String restartStore() throws IOException, InterruptedException {
+        String done = killed(List.of(Rig.STORE), _ -> {}, () -> hold(0, 5));
+        if (done.isEmpty()) return done;
+        rig.cluster.awaitReady(member -> member.role() == Role.STORE);
+        rig.changeStoreRules(_ -> {});
+        return done;
+    }
+
+    private String withRule(String rule, Meanwhile meanwhile) throws IOException, InterruptedException {
+        rig.changeStoreRules(rules -> rules.add(rule));
+        String more = meanwhile.run();
+        rig.changeStoreRules(rules -> rules.remove(rule));
+        return rule + ". " + more;
+    }
+
+    private static String rule(String client, String method, String keys, String effect) {
+        return "{\"clients\": [\"%s\"], \"methods\": [\"%s\"], \"keyPattern\": \"%s\", %s}"
+                .formatted(client, method, keys, effect);
+    }
+
+    private String move() {
+        List<Copy> copies = placement.copies();
+        for (int tries = 0; tries < 5 && !copies.isEmpty(); tries++) {
+            boolean ofPrimary = random.nextInt(3) > 0;
+            List<Copy> candidates =
+                    copies.stream().filter(copy -> !ofPrimary || copy.primary()).toList();
+            Copy copy = any(candidates.isEmpty() ? copies : candidates);
+            ObjectNode move = Json.object()
+                    .put("index", copy.index())
+                    .put("shard", copy.shard())
+                    .put("from_node", copy.node())
+                    .put("to_node", any(nodes));
+            if (rig.admin(any(nodes))
+                    .send("POST", "/_cluster/reroute", "{\"commands\": [{\"move\": " + move + "}]}")
+                    .ok()) {
+                return "moved " + (copy.primary() ? "p " : "r ") + move + ". ";
+            }
+        }
+        return "";
+    }
+
+    private String changeReplicas() {
+        int count = random.nextInt(1, Math.min(4, nodes.size()));
+        String index = any(List.of(Load.BUSY_INDEX, Load.IDLE_INDEX));
+        boolean done = rig.admin(any(nodes))
+                .send("PUT", "/" + index + "/_settings", "{\"number_of_replicas\": " + count + "}")
+                .ok();
+        return done ? index + " to " + count + ". " : "";
+    }
+
+    /** Waits for some seconds between the two, or until the run is over. */
+    private String hold(double least, double most) throws InterruptedException {
+        var _ = over.await((long) (1000 * random.nextDouble(least, most)), TimeUnit.MILLISECONDS);
+        return "";
+    }
+
+    /** Draws one number whatever the size, so that the cluster's state does not shift later draws. */
+    private <T> T any(List<T> choices) {
+        return choices.get((int) (random.nextDouble() * choices.size()));
+    }
+
+    private static List<String> concat(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

@@ -1,0 +1,122 @@
+package io.sluice.check.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.check.history.Event;
+import io.sluice.check.history.Event.Call;
+import io.sluice.check.history.HistoryFile;
+import io.sluice.json.Json;
+import io.sluice.security.Security;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Times a request. It never sends a write twice, and never throws: a failure is a status. */
+public final class Http {
+    /** Longer than any pause, so that what a woken node answers is seen. */
+    private static final Duration PATIENCE = Duration.ofSeconds(70);
+
+    private static final int ERROR_CHARS = 300;
+
+    /** The connections, and the login that goes with each request if there is one. */
+    public record Session(HttpClient client, @Nullable String authorization) {
+        private static final Session PLAIN = new Session(builder().build(), null);
+
+        public static Session of(@Nullable Security security) {
+            if (security == null) return PLAIN;
+            return new Session(builder().sslContext(security.clientContext()).build(), security.authorization("admin"));
+        }
+
+        private static HttpClient.Builder builder() {
+            return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        }
+    }
+
+    public record Answer(Call call, JsonNode body) {
+        public boolean ok() {
+            return call.status() / 100 == 2;
+        }
+    }
+
+    private final String name;
+    private final String url;
+    private final Duration patience;
+    private final Session session;
+
+    public Http(String name, String url) {
+        this(name, url, PATIENCE);
+    }
+
+    public Http(String name, String url, Duration patience) {
+        this(name, url, patience, Session.PLAIN);
+    }
+
+    public Http(String name, String url, Session session) {
+        this(name, url, PATIENCE, session);
+    }
+
+    private Http(String name, String url, Duration patience, Session session) {
+        this.session = session;
+        this.name = name;
+        this.url = url;
+        this.patience = patience;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public Answer get(String path) {
+        return send("GET", path, "");
+    }
+
+    public Answer send(String method, String path, String body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path.replace("|", "%7C")))
+                .method(method, body.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(body))
+                .header("Content-Type", "application/json");
+        if (session.authorization() != null) request.header("Authorization", session.authorization());
+        long start = HistoryFile.now();
+        try {
+            var response = exchange(request.build());
+            long end = HistoryFile.now();
+            JsonNode json = Json.MAPPER.readTree(response.body());
+            return new Answer(new Call(name, start, end, response.statusCode(), error(json)), json);
+        } catch (IOException | InterruptedException e) {
+            if (e instanceof InterruptedException) Thread.currentThread().interrupt();
+            int status = e instanceof ConnectException ? Event.NOT_SENT : Event.NO_ANSWER;
+            return new Answer(new Call(name, start, HistoryFile.now(), status, e.toString()), Json.object());
+        }
+    }
+
+    /** The limit covers the body too, since a machine that loses power in the middle of one closes no connection. */
+    private HttpResponse<byte[]> exchange(HttpRequest request) throws IOException, InterruptedException {
+        var response = session.client().sendAsync(request, BodyHandlers.ofByteArray());
+        try {
+            return response.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            throw new HttpTimeoutException("no whole answer in " + patience.toSeconds() + " s");
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+        } finally {
+            response.cancel(true);
+        }
+    }
+
+    /** The error in an answer or a bulk item, or nothing. */
+    static String error(JsonNode answer) {
+        JsonNode error = answer.path("error");
+        if (error.isMissingNode()) return "";
+        String text = error.path("type").asText() + ": " + error.path("reason").asText();
+        return text.substring(0, Math.min(text.length(), ERROR_CHARS));
+    }
+}

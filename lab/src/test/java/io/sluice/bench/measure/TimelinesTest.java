@@ -1,0 +1,47 @@
+package io.sluice.bench.measure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.json.Json;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.zip.DataFormatException;
+import org.junit.jupiter.api.Test;
+
+class TimelinesTest {
+    private final Timelines timelines = new Timelines(new TreeSet<>(List.of(0, 2)));
+
+    @Test
+    void aPhasesPercentilesAreThoseOfAllItsRequests() throws DataFormatException {
+        timelines.add(second(-1, 500, 9_000));
+        timelines.add(second(0, 995, 10));
+        timelines.add(second(1, 5, 1_000));
+        timelines.add(second(2, 3, 50));
+        timelines.add(second(2, 4, 50));
+
+        List<ObjectNode> phases = timelines.rows();
+        assertThat(phases).extracting(row -> row.path("seconds").asInt()).containsExactly(2, 1);
+        assertThat(phases)
+                .extracting(row -> row.path("searches_answered").asInt())
+                .containsExactly(1_000, 7);
+        assertThat(phases.getFirst().at("/routed_ms/p99").asDouble()).isCloseTo(10, withinPercentage(1));
+        assertThat(phases.getFirst().at("/routed_ms/max").asDouble()).isCloseTo(1_000, withinPercentage(1));
+    }
+
+    @Test
+    void otherJsonIsRefused() {
+        assertThatThrownBy(() -> timelines.add(Json.object().put("part", "1/2")))
+                .isInstanceOf(DataFormatException.class);
+    }
+
+    private static ObjectNode second(int second, int searches, long millis) {
+        Meter meter = new Meter(0, Duration.ofMinutes(1));
+        for (int i = 0; i < searches; i++) meter.time(Timing.ROUTED, 0, millis * 1_000_000);
+        meter.count(Count.SEARCHES_ANSWERED, 0, searches);
+        return meter.takeSecond(second);
+    }
+}

@@ -1,0 +1,95 @@
+package io.sluice.capacity;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a thread yield to the others when processors are short, so that searches and merges cannot starve replication
+ * or the garbage collector. The JVM ignores {@link Thread#setPriority} on Linux, where each thread has a nice
+ * value of its own. Elsewhere that value is the whole process's, and is left alone.
+ */
+public final class LowPriority {
+    private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+    private static final int PRIO_PROCESS = 0;
+    private static final int THIS_THREAD = 0;
+
+    /** It leaves a thread a third of the usual share. */
+    private static final int NICER_BY = 5;
+
+    private LowPriority() {}
+
+    public static void forThisThread() {
+        lower(THIS_THREAD, NICER_BY);
+    }
+
+    /** A thread for each task, with the priority of {@link #forThisThread}. */
+    public static Executor threads(String name) {
+        return pool(name, NICER_BY);
+    }
+
+    /** A thread for each task. They yield even to those of {@link #threads}. */
+    public static Executor backgroundThreads(String name) {
+        return pool(name, 2 * NICER_BY);
+    }
+
+    /**
+     * The optimizing compiler takes half a core or more whenever a node does something new, as in a takeover, and no request waits
+     * for it. A small machine has one such thread, from the start. A large one adds more, and has cores for them.
+     */
+    public static void forOptimizingCompiler() {
+        if (!LINUX) return;
+        for (File thread : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
+            try {
+                if (Files.readString(thread.toPath().resolve("comm")).startsWith("C2 Compiler"))
+                    lower(Integer.parseInt(thread.getName()), 2 * NICER_BY);
+            } catch (IOException _) {
+                // The thread has ended.
+            }
+        }
+    }
+
+    private static Executor pool(String name, int nicerBy) {
+        ThreadFactory factory = Thread.ofPlatform().daemon().name(name, 0).factory();
+        return Executors.newCachedThreadPool(work -> factory.newThread(() -> {
+            lower(THIS_THREAD, nicerBy);
+            work.run();
+        }));
+    }
+
+    private static void lower(int thread, int nicerBy) {
+        if (!LINUX) return;
+        try {
+            // Measured from the first thread, since a new thread starts with the value of the one that made it.
+            int usual = (int) Libc.GET_PRIORITY.invokeExact(
+                    PRIO_PROCESS, (int) ProcessHandle.current().pid());
+            Libc.SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, usual + nicerBy);
+        } catch (Throwable e) {
+            LoggerFactory.getLogger(LowPriority.class).warn("cannot lower the priority of a thread", e);
+        }
+    }
+
+    /** A class of its own, so that it is linked once, and only on Linux. */
+    private static final class Libc {
+        static final MethodHandle GET_PRIORITY =
+                function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+        static final MethodHandle SET_PRIORITY =
+                function("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+
+        @SuppressWarnings("restricted")
+        private static MethodHandle function(String name, FunctionDescriptor signature) {
+            Linker linker = Linker.nativeLinker();
+            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.sluice.control;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.cluster.StatusDelta;
+import io.sluice.cluster.plan.Planner;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.transport.Broadcast;
+import io.sluice.transport.Transport;
+import io.sluice.transport.UnreachableException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** {@link ClusterAdmin} over the transport, with the controller's end of each order. */
+final class AdminClient implements ClusterAdmin {
+
+    /** An order waits for every live node, and so for the verdict on one that has just fallen silent. */
+    private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final String NO_CONTROLLER = "cluster_manager_not_discovered_exception";
+    private static final long RETRY_MILLIS = 200;
+    private static final int ATTEMPTS = 25;
+
+    private final Transport transport;
+    private final Supplier<Layout> layout;
+    private final String localNode;
+
+    AdminClient(Transport transport, Supplier<Layout> layout, String localNode) {
+        this.transport = transport;
+        this.layout = layout;
+        this.localNode = localNode;
+    }
+
+    static SluiceException noController(String detail) {
+        return new SluiceException(503, NO_CONTROLLER, "the cluster has no controller at present: " + detail);
+    }
+
+    static void serve(Transport transport, Function<Consumer<Planner>, CompletableFuture<Void>> office) {
+        transport.register(Actions.MOVE, (_, request) -> {
+            Decoder in = new Decoder(request);
+            ShardId shard = ShardId.readFrom(in);
+            String from = in.string();
+            String to = in.string();
+            boolean repeated = in.flag();
+            return office.apply(planner -> {
+                        if (!repeated || !planner.hasMove(shard, from, to)) planner.move(shard, from, to);
+                    })
+                    .thenApply(_ -> Actions.EMPTY);
+        });
+        transport.register(Actions.DRAIN, (_, request) -> {
+            Decoder in = new Decoder(request);
+            return office.apply(planner -> planner.drain(in.string(), in.flag()))
+                    .thenApply(_ -> Actions.EMPTY);
+        });
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        Stream<String> alive = layout.get().nodes().values().stream()
+                .filter(Layout.Member::alive)
+                .map(Layout.Member::name);
+        List<String> asked =
+                Stream.concat(Stream.of(localNode), alive).distinct().toList();
+        return Broadcast.call(transport, asked, Actions.FETCH_STATUS, Actions.EMPTY)
+                .thenApplyAsync(replies -> {
+                    SortedMap<String, NodeStatus> answers = new TreeMap<>();
+                    replies.forEach((node, reply) ->
+                            answers.put(node, StatusDelta.read(StatusDelta.NOTHING, new Decoder(reply))));
+                    return new ClusterStatus(layout.get(), answers);
+                });
+    }
+
+    @Override
+    public CompletableFuture<Void> move(ShardId shard, String from, String to) {
+        return order(
+                Actions.MOVE,
+                attempt -> {
+                    Encoder out = new Encoder();
+                    shard.writeTo(out);
+                    return out.string(from).string(to).flag(attempt > 1).toBytes();
+                },
+                1);
+    }
+
+    @Override
+    public CompletableFuture<Void> drain(String node, boolean draining) {
+        return order(
+                Actions.DRAIN, _ -> new Encoder().string(node).flag(draining).toBytes(), 1);
+    }
+
+    /**
+     * Waits out a change of controller, whose successor may have inherited the order. One that timed out may still be waiting
+     * at the same controller, so it is not sent again.
+     */
+    private CompletableFuture<Void> order(Transport.Action action, IntFunction<byte[]> request, int attempt) {
+        return transport
+                .call(layout.get().controller(), action, request.apply(attempt), ORDER_TIMEOUT)
+                .thenRun(() -> {})
+                .exceptionallyCompose(failure -> {
+                    if (!(Failures.unwrap(failure) instanceof SluiceException error) || error.status() != 503)
+                        return CompletableFuture.failedFuture(failure);
+                    if (attempt == ATTEMPTS
+                            || (error instanceof UnreachableException unreachable && unreachable.timedOut())) {
+                        return CompletableFuture.failedFuture(new SluiceException(
+                                503,
+                                NO_CONTROLLER,
+                                "no controller confirmed the order, which may still take effect: " + error.reason()));
+                    }
+                    return CompletableFuture.runAsync(
+                                    () -> {}, CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS))
+                            .thenCompose(_ -> order(action, request, attempt + 1));
+                });
+    }
+}

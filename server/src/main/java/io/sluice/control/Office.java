@@ -1,0 +1,159 @@
+package io.sluice.control;
+
+import io.sluice.catalog.CatalogService;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.Registration;
+import io.sluice.cluster.plan.Planner;
+import io.sluice.coordinator.Membership;
+import io.sluice.transport.AddressBook;
+import io.sluice.transport.Transport;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this node is the controller. Failing over a controller takes seconds longer than failing over a writer, so a
+ * node with primaries passes the election on when it can. A controller that has lost the election works on until its successor
+ * outranks it, so there is no gap.
+ */
+final class Office implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Office.class);
+    private static final long TICK_MILLIS = 50;
+    /** If the election comes back sooner than this, nobody else wanted it. */
+    private static final long GIVE_WAY_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Long enough to hear from the coordinator that the election has moved on. */
+    private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ClusterSettings settings;
+    private final Transport transport;
+    private final AddressBook addresses;
+    private final CatalogService catalog;
+    private final Agent agent;
+    private final Membership membership;
+    private final ControllerWatch watch;
+    private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name("cluster-controller").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    private volatile boolean held;
+
+    // Only the thread uses these.
+    private @Nullable Controller controller;
+    private long gaveWayAtNanos = System.nanoTime() - GIVE_WAY_EVERY_NANOS;
+    private long endedAtNanos = System.nanoTime() - REST_NANOS;
+
+    Office(
+            ClusterSettings settings,
+            Registration self,
+            Transport transport,
+            AddressBook addresses,
+            CatalogService catalog,
+            Agent agent) {
+        this.settings = settings;
+        this.transport = transport;
+        this.addresses = addresses;
+        this.catalog = catalog;
+        this.agent = agent;
+        this.membership = new Membership(settings.coordinators(), settings.security(), self, this::tickSoon);
+        this.watch = new ControllerWatch(transport, agent, membership::evictDeadLeaders);
+    }
+
+    void start() {
+        transport.register(Actions.NUDGE, (from, _) -> {
+            thread.execute(() -> {
+                if (controller != null) controller.onNudge(from);
+            });
+            return CompletableFuture.completedFuture(Actions.EMPTY);
+        });
+        watch.start();
+        catalog.onChange(_ -> tickSoon());
+        thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        membership.start();
+    }
+
+    boolean isHeld() {
+        return held;
+    }
+
+    /** See {@link Controller#order}. It fails with a 503 unless this node is the controller. */
+    CompletableFuture<Void> order(Consumer<Planner> order) {
+        return CompletableFuture.completedFuture(order)
+                .thenComposeAsync(
+                        _ -> {
+                            if (controller == null)
+                                throw AdminClient.noController("[" + settings.name() + "] has stepped down");
+                            return controller.order(order);
+                        },
+                        thread);
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+        held = false;
+        membership.close();
+    }
+
+    private void tickSoon() {
+        thread.execute(this::tick);
+    }
+
+    private void tick() {
+        try {
+            if (controller != null && controller.outcome() != null) retire(controller);
+            if (membership.leads()) lead();
+            if (controller != null) controller.tick();
+            else watch.tick();
+        } catch (RuntimeException e) {
+            LOG.error("the controller failed", e);
+            if (controller != null) controller.stop();
+        }
+        held = controller != null && controller.isPlanning();
+    }
+
+    private void retire(Controller ended) {
+        if (ended.outcome() != Controller.Outcome.OUTRANKED && membership.leads()) membership.giveWay();
+        controller = null;
+        endedAtNanos = System.nanoTime();
+    }
+
+    private void lead() {
+        long now = System.nanoTime();
+        if (now - gaveWayAtNanos >= GIVE_WAY_EVERY_NANOS && anotherWouldDoBetter()) {
+            gaveWayAtNanos = now;
+            membership.giveWay();
+        } else if (controller == null && now - endedAtNanos >= REST_NANOS) {
+            controller = new Controller(
+                    settings,
+                    agent,
+                    transport,
+                    addresses,
+                    catalog,
+                    membership,
+                    new ControllerClock(System::nanoTime),
+                    thread);
+        }
+    }
+
+    private boolean anotherWouldDoBetter() {
+        Layout layout = agent.layout();
+        Map<String, Registration> registered = membership.registered();
+        if (controller != null && registered == null) return false;
+        Set<String> writers = new HashSet<>();
+        layout.shards().values().forEach(assignment -> writers.add(assignment.primary()));
+        if (!agent.isLeaving() && !writers.contains(settings.name())) return false;
+        return layout.nodes().values().stream()
+                .filter(node -> node.alive() && !node.name().equals(settings.name()))
+                .filter(node -> registered == null || registered.containsKey(node.name()))
+                .anyMatch(node -> agent.isLeaving() || !writers.contains(node.name()));
+    }
+}

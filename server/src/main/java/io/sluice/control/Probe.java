@@ -1,0 +1,29 @@
+package io.sluice.control;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import java.util.List;
+
+/**
+ * The controller's call to a node.
+ *
+ * @param epoch the caller's, which it may not have published a layout in yet
+ * @param knownReport the number of the node's last report that the controller has, or 0
+ * @param requestShare the store requests a second that the node may use, or 0 until that is decided
+ * @param deltas encoded {@link io.sluice.cluster.LayoutDelta}s, oldest first, so that each is encoded once for all nodes
+ */
+record Probe(long epoch, long knownReport, double requestShare, List<byte[]> deltas) {
+    static Probe fromBytes(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new Probe(in.number(), in.number(), Double.longBitsToDouble(in.fixedLong()), in.list(Decoder::bytes));
+    }
+
+    byte[] toBytes() {
+        return new Encoder()
+                .number(epoch)
+                .number(knownReport)
+                .fixedLong(Double.doubleToLongBits(requestShare))
+                .list(deltas, (delta, out) -> out.bytes(delta))
+                .toBytes();
+    }
+}

@@ -1,0 +1,288 @@
+package io.sluice.index;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.id.CheckpointId;
+import io.sluice.index.folder.FileAudit;
+import io.sluice.index.folder.FileIntake;
+import io.sluice.index.folder.FileRangeStream;
+import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.folder.ShardFolder;
+import io.sluice.index.folder.WholeFile;
+import io.sluice.index.reader.CheckpointReader;
+import io.sluice.index.reader.ReaderState;
+import io.sluice.index.reader.SegmentCores;
+import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.ShardStorage;
+import io.sluice.shard.Snapshot;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One shard's folder, the reader of the checkpoint that it serves, and the way to its writer. It is thread-safe. */
+public final class LuceneStorage implements ShardStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(LuceneStorage.class);
+
+    private final IndexResources resources;
+    private final Consumer<IOException> onDamage;
+    private final ShardFolder folder;
+    private final FileIntake intake;
+    private final FileAudit audit;
+    private final SegmentCores cores;
+    /** Oldest first. */
+    private final Queue<View> viewsInUse = new ConcurrentLinkedQueue<>();
+
+    private final Object swapLock = new Object();
+    private volatile @Nullable View current;
+    private CheckpointId lastServed = CheckpointId.NONE;
+
+    private final Object writerLock = new Object();
+    private volatile @Nullable ShardWriter writer;
+    private long lastWriterTerm;
+
+    private LuceneStorage(Path path, IndexResources resources, Consumer<IOException> onDamage) throws IOException {
+        this.resources = resources;
+        this.onDamage = onDamage;
+        this.folder = new ShardFolder(path, resources.releaser());
+        this.intake = new FileIntake(folder, resources.limits().recordedFileBytes());
+        this.audit = new FileAudit(folder, resources.limits().recordedFileBytes(), this::withdraw);
+        this.cores = new SegmentCores(folder);
+    }
+
+    /**
+     * Opens or creates the folder, keeping whatever it holds.
+     *
+     * @param onDamage hears, on any thread, of a file that went bad while the shard was open. By then the file is
+     *     deleted, {@link #acquire} gives null and an open writer has failed. Fetch what {@link #has} denies and serve
+     *     again, even the same checkpoint.
+     */
+    public static LuceneStorage open(Path path, IndexResources resources, Consumer<IOException> onDamage)
+            throws IOException {
+        LuceneStorage storage = new LuceneStorage(path, resources, onDamage);
+        resources.audits().add(storage.audit);
+        return storage;
+    }
+
+    /** The checkpoint being served, or null if there is none. It takes no lock. The caller closes the view. */
+    public @Nullable ShardView acquire() {
+        return acquireView();
+    }
+
+    private @Nullable View acquireView() {
+        while (true) {
+            View view = current;
+            if (view == null || view.tryRetain()) return view;
+        }
+    }
+
+    /**
+     * Opens a writer that goes on from {@code base}, whose files are all here, or from nothing. It closes the writer
+     * before it. A term may have only one writer ever, on any node, since file names come from it.
+     */
+    public ShardWriter openWriter(long term, @Nullable Snapshot base, Analyzer analyzer, PrimaryLink link)
+            throws IOException {
+        synchronized (writerLock) {
+            if (term <= lastWriterTerm) {
+                throw new IllegalArgumentException("term " + term + " is not after term " + lastWriterTerm);
+            }
+            IOUtils.close(writer);
+            Snapshot start = base != null
+                    ? base
+                    : new Snapshot(List.of(), new ReaderState(List.of()).encode(), new byte[0], -1, 0);
+            try (View served = acquireView();
+                    CheckpointReader reader = openReader(start, served)) {
+                ShardWriter opened = new ShardWriter(
+                        term,
+                        reader,
+                        analyzer,
+                        link,
+                        new ShardWriter.Home(
+                                folder,
+                                cores,
+                                audit,
+                                resources.mergeLanes(),
+                                resources.limits().maxSegmentBytes()));
+                writer = opened;
+                lastWriterTerm = term;
+                return opened;
+            }
+        }
+    }
+
+    private CheckpointReader openReader(Snapshot snapshot, @Nullable View previous) throws IOException {
+        try {
+            return CheckpointReader.open(snapshot, previous == null ? null : previous.reader, folder, cores);
+        } catch (IOException | CorruptDataException e) {
+            audit.doubtAll();
+            throw e;
+        }
+    }
+
+    @Override
+    public boolean has(IndexFile file) throws IOException {
+        return intake.has(file);
+    }
+
+    @Override
+    public Download download(IndexFile file, int stripes) throws IOException {
+        return intake.download(file, stripes);
+    }
+
+    @Override
+    public InputStream read(IndexFile file, long offset, long length) throws IOException {
+        Objects.checkFromIndexSize(offset, length, file.length());
+        WholeFile whole = folder.require(file.name());
+        if (!whole.file.equals(file)) throw new NoSuchFileException(file + " is not the local " + whole.file);
+        return new FileRangeStream(whole, offset, length, audit);
+    }
+
+    @Override
+    public void warm(List<IndexFile> segment) throws IOException {
+        Runnable unpin = folder.pinWhole(segment);
+        try {
+            for (IndexFile file : segment) {
+                if (file.name().endsWith(SegmentFiles.INFO)) cores.warm(IndexFileNames.parseSegmentName(file.name()));
+            }
+        } finally {
+            unpin.run();
+        }
+    }
+
+    @Override
+    public void serve(CheckpointId id, Snapshot snapshot) throws IOException {
+        synchronized (swapLock) {
+            boolean restores = current == null && id.equals(lastServed);
+            if (!id.isAfter(lastServed) && !restores) {
+                throw new IllegalArgumentException("checkpoint " + id + " is not after " + lastServed);
+            }
+            View next = new View(id, snapshot.maxSeqNo(), openReader(snapshot, current));
+            for (IndexFile file : snapshot.files()) folder.keep(file.name());
+            viewsInUse.add(next);
+            lastServed = id;
+            swap(next);
+        }
+    }
+
+    private void swap(@Nullable View next) {
+        synchronized (swapLock) {
+            View old = current;
+            current = next;
+            if (old != null) old.close();
+        }
+    }
+
+    private void withdraw(IOException damage) {
+        synchronized (swapLock) {
+            swap(null);
+            release(cores.forgetAll());
+        }
+        ShardWriter open = writer;
+        if (open != null) open.fail(damage);
+        onDamage.accept(damage);
+    }
+
+    @Override
+    public void keepOnly(Set<String> fileNames) {
+        release(cores.keepOnly(fileNames));
+        intake.keepOnly(fileNames);
+        folder.keepOnly(fileNames);
+    }
+
+    @Override
+    public CheckpointId oldestInUse() {
+        View oldest = viewsInUse.peek();
+        return oldest == null ? CheckpointId.NONE : oldest.checkpoint;
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.audits().remove(audit);
+        synchronized (writerLock) {
+            try {
+                IOUtils.close(writer);
+            } finally {
+                synchronized (swapLock) {
+                    try {
+                        folder.close();
+                    } finally {
+                        swap(null);
+                        release(cores.close());
+                    }
+                }
+            }
+        }
+    }
+
+    private void release(List<? extends IndexReader> readers) {
+        if (readers.isEmpty()) return;
+        resources.releaser().execute(() -> {
+            try {
+                IOUtils.applyToAll(readers, IndexReader::decRef);
+            } catch (IOException e) {
+                LOG.warn("cannot close a reader", e);
+            }
+        });
+    }
+
+    private final class View implements ShardView {
+        private final CheckpointId checkpoint;
+        private final long maxSeqNo;
+        private final CheckpointReader reader;
+        /** The storage holds one reference while this is the current view. */
+        private final AtomicInteger references = new AtomicInteger(1);
+
+        View(CheckpointId checkpoint, long maxSeqNo, CheckpointReader reader) {
+            this.checkpoint = checkpoint;
+            this.maxSeqNo = maxSeqNo;
+            this.reader = reader;
+        }
+
+        boolean tryRetain() {
+            return references.getAndUpdate(count -> count > 0 ? count + 1 : count) > 0;
+        }
+
+        @Override
+        public CheckpointId checkpoint() {
+            return checkpoint;
+        }
+
+        @Override
+        public long maxSeqNo() {
+            return maxSeqNo;
+        }
+
+        @Override
+        public DirectoryReader reader() {
+            return reader;
+        }
+
+        @Override
+        public void reportReadFailure() {
+            audit.doubtAll();
+        }
+
+        @Override
+        public void close() {
+            if (references.decrementAndGet() != 0) return;
+            viewsInUse.remove(this);
+            release(List.of(reader));
+        }
+    }
+}

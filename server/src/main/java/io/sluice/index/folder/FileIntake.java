@@ -1,0 +1,240 @@
+package io.sluice.index.folder;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.ShardStorage;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The two ways that a file from elsewhere becomes whole: it is downloaded, or found on disk and checked. */
+public final class FileIntake {
+    /** At most this much of each stripe is fetched again after a crash. */
+    private static final long RECORD_EVERY_BYTES = 8 << 20;
+
+    private final ShardFolder folder;
+    private final long recordedFileBytes;
+    /** The files being checked or downloaded. */
+    private final Map<String, Activity> busy = new HashMap<>();
+    /** Where unfinished downloads stopped, so that going on needs no second read of the bytes so far. */
+    private final Map<String, Progress> paused = new HashMap<>();
+
+    private enum Activity {
+        CHECK,
+        DOWNLOAD
+    }
+
+    private record Progress(IndexFile file, List<StripeProgress> stripes) {}
+
+    public FileIntake(ShardFolder folder, long recordedFileBytes) {
+        this.folder = folder;
+        this.recordedFileBytes = recordedFileBytes;
+    }
+
+    public boolean has(IndexFile file) throws IOException {
+        folder.ensureOpen();
+        if (folder.keepIfWhole(file)) return true;
+        // Asked again, since another thread may have just turned it from unproven into whole.
+        if (!folder.isUnproven(file.name())) return folder.keepIfWhole(file);
+        if (!claim(file.name(), Activity.CHECK)) return false;
+        try {
+            if (!folder.isWhole(file)) checkLeftover(file);
+            return folder.keepIfWhole(file);
+        } finally {
+            release(file.name());
+        }
+    }
+
+    private void checkLeftover(IndexFile file) throws IOException {
+        Path path = folder.pathOf(file.name());
+        try {
+            FileStamp stamp = FileStamp.of(path);
+            // It may be an unfinished download. If its bytes are wrong, the download's checksum says so.
+            if (stamp.length() < file.length() || Files.exists(StripeProgress.recordOf(path))) return;
+            if (stamp.length() == file.length() && adopt(file, path, stamp)) return;
+        } catch (IOException e) {
+            // An unreadable file is as good as a corrupt one, unless the fault is that the shard has closed.
+            folder.ensureOpen();
+            if (Thread.currentThread().isInterrupted()) throw e;
+        }
+        folder.discard(file.name());
+    }
+
+    private boolean adopt(IndexFile file, Path path, FileStamp stamp) throws IOException {
+        if (file.length() >= recordedFileBytes && stamp.isRecorded(path, file)) {
+            WholeFile trusted = folder.markWhole(file);
+            trusted.recorded = true;
+            trusted.needsChecksum = true;
+            return true;
+        }
+        boolean right = WholeFile.matches(path, file);
+        if (right) folder.markWhole(file);
+        return right;
+    }
+
+    public ShardStorage.Download download(IndexFile file, int stripes) throws IOException {
+        if (!claim(file.name(), Activity.DOWNLOAD)) throw new IOException(file.name() + " is being downloaded already");
+        FileChannel channel = null;
+        try {
+            folder.keep(file.name());
+            if (folder.isWhole(file)) {
+                release(file.name());
+                return new Finished();
+            }
+            Progress earlier = folder.isUnproven(file.name()) ? takePaused(file.name()) : null;
+            channel = folder.openForWriting(file.name());
+            if (earlier != null
+                    && earlier.file().equals(file)
+                    && earlier.stripes().size() == stripes) {
+                return new Receiving(channel, file, earlier.stripes());
+            }
+            return new Receiving(
+                    channel, file, StripeProgress.load(folder.pathOf(file.name()), channel, file, stripes));
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(channel);
+            release(file.name());
+            throw e;
+        }
+    }
+
+    private synchronized @Nullable Progress takePaused(String name) {
+        return paused.remove(name);
+    }
+
+    private synchronized void pause(Progress progress) {
+        paused.put(progress.file().name(), progress);
+    }
+
+    public synchronized void keepOnly(Set<String> names) {
+        paused.keySet().retainAll(names);
+    }
+
+    /** Waits out a check, and returns false if the file is being downloaded. */
+    private synchronized boolean claim(String name, Activity activity) throws InterruptedIOException {
+        try {
+            while (busy.get(name) == Activity.CHECK) wait();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while " + name + " was being checked");
+        }
+        if (busy.putIfAbsent(name, activity) != null) return false;
+        folder.pin(name);
+        return true;
+    }
+
+    private synchronized void release(String name) {
+        folder.unpin(name);
+        busy.remove(name);
+        notifyAll();
+    }
+
+    private static CorruptDataException tooLong(IndexFile file) {
+        return new CorruptDataException("received more than the " + file.length() + " bytes of " + file.name());
+    }
+
+    private final class Receiving implements ShardStorage.Download {
+        private final FileChannel channel;
+        private final IndexFile file;
+        private final List<StripeProgress> progress;
+        private boolean closed;
+
+        Receiving(FileChannel channel, IndexFile file, List<StripeProgress> progress) throws IOException {
+            this.channel = channel;
+            this.file = file;
+            this.progress = progress;
+            record();
+        }
+
+        @Override
+        public List<Filling> stripes() {
+            return progress.stream().map(Filling::new).toList();
+        }
+
+        /** One stripe leaves no holes, so the file's length is its record. */
+        private void record() throws IOException {
+            if (progress.size() > 1) folder.recordProgress(file.name(), progress);
+        }
+
+        @Override
+        public void finish() throws IOException {
+            if (closed) throw new IOException("the download of " + file.name() + " is closed");
+            closed = true;
+            try {
+                channel.close();
+                IndexFile received = StripeProgress.describe(file.name(), progress);
+                if (!received.equals(file)) {
+                    folder.discard(file.name());
+                    throw new CorruptDataException("expected " + file + " but received " + received);
+                }
+                if (progress.size() > 1) Files.deleteIfExists(StripeProgress.recordOf(folder.pathOf(file.name())));
+                folder.markWhole(file);
+                folder.keep(file.name());
+            } finally {
+                release(file.name());
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (closed) return;
+            closed = true;
+            try {
+                channel.close();
+                pause(new Progress(file, progress));
+                record();
+            } finally {
+                release(file.name());
+            }
+        }
+
+        private final class Filling implements ShardStorage.Stripe {
+            private final StripeProgress stripe;
+
+            Filling(StripeProgress stripe) {
+                this.stripe = stripe;
+            }
+
+            @Override
+            public long position() {
+                return stripe.position();
+            }
+
+            @Override
+            public long end() {
+                return stripe.end;
+            }
+
+            @Override
+            public void append(byte[] bytes, int offset, int length) throws IOException {
+                folder.ensureOpen();
+                long position = stripe.position();
+                if (length > stripe.end - position) throw tooLong(file);
+                FileWrites.writeFully(channel, position, bytes, offset, length);
+                stripe.add(bytes, offset, length);
+                if (position / RECORD_EVERY_BYTES != stripe.position() / RECORD_EVERY_BYTES) record();
+            }
+        }
+    }
+
+    /** The download of a file that became whole after the caller last asked. */
+    private record Finished() implements ShardStorage.Download {
+        @Override
+        public List<ShardStorage.Stripe> stripes() {
+            return List.of();
+        }
+
+        @Override
+        public void finish() {}
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,109 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedKeyword;
+import io.sluice.mapping.field.MappedText;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code _analyze} call, which shows the tokens that an analyzer makes of a text. */
+public final class AnalyzeRequest {
+    private static final int MAX_TOKENS = 10_000;
+    private static final int MAX_LENGTH = 100_000;
+
+    /** An analyzer, and the positions that it leaves empty between the values of an array. */
+    private record Analysis(Analyzer analyzer, int positionGap) {}
+
+    private AnalyzeRequest() {}
+
+    /** The schema is that of the index in the path, if there is one. */
+    public static ObjectNode answer(@Nullable Schema schema, JsonNode request) {
+        var options = new JsonOptions(request, "[_analyze]", SluiceException::illegalArgument);
+        options.require("text");
+        options.onlyDefault("explain", "false");
+        List<String> texts = options.texts("text");
+        if (texts.stream().mapToLong(text -> text.length() + 1).sum() > MAX_LENGTH)
+            throw options.error("takes at most " + MAX_LENGTH + " characters");
+        Analysis analysis = analysis(schema, options);
+        options.finish();
+        ObjectNode response = Json.object();
+        try {
+            listTokens(analysis, texts, response.putArray("tokens"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return response;
+    }
+
+    private static Analysis analysis(@Nullable Schema ofIndex, JsonOptions options) {
+        Schema schema = ofIndex == null ? Schema.of(Json.object(), Json.object()) : ofIndex;
+        Analyzers analyzers = schema.rules().analyzers();
+        if (Stream.of("tokenizer", "filter", "char_filter").anyMatch(step -> options.get(step) != null))
+            return new Analysis(analyzers.chain(options), MappedText.POSITION_GAP);
+        String normalizer = options.text("normalizer");
+        if (normalizer != null)
+            return new Analysis(analyzers.requireNormalizer(normalizer, SluiceException::illegalArgument), 0);
+        String name = options.text("analyzer");
+        MappedField field = schema.field(options.text("field", ""));
+        if (name != null || field == null) {
+            // As in OpenSearch, a named analyzer gets its gap from the index.
+            return new Analysis(
+                    analyzers.requireAnalyzer(name == null ? "default" : name, SluiceException::illegalArgument),
+                    ofIndex == null ? 0 : MappedText.POSITION_GAP);
+        }
+        return switch (field) {
+            case MappedText text -> new Analysis(text.analyzer(), text.positionGap());
+            case MappedKeyword keyword ->
+                new Analysis(Objects.requireNonNullElse(keyword.searchAnalyzer(false), Analyzers.KEYWORD), 0);
+            default -> throw options.error("cannot analyze " + field);
+        };
+    }
+
+    private static void listTokens(Analysis analysis, List<String> texts, ArrayNode tokens) throws IOException {
+        int position = -1;
+        int base = 0;
+        for (String text : texts) {
+            try (TokenStream stream = analysis.analyzer().tokenStream("", text)) {
+                CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
+                OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
+                PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
+                PositionLengthAttribute length = stream.addAttribute(PositionLengthAttribute.class);
+                TypeAttribute type = stream.addAttribute(TypeAttribute.class);
+                stream.reset();
+                while (stream.incrementToken()) {
+                    if (tokens.size() == MAX_TOKENS)
+                        throw SluiceException.illegalArgument("[_analyze] shows at most " + MAX_TOKENS + " tokens");
+                    position += increment.getPositionIncrement();
+                    ObjectNode token = tokens.addObject()
+                            .put("token", term.toString())
+                            .put("start_offset", base + offsets.startOffset())
+                            .put("end_offset", base + offsets.endOffset())
+                            .put("type", type.type())
+                            .put("position", position);
+                    if (length.getPositionLength() > 1) token.put("positionLength", length.getPositionLength());
+                }
+                stream.end();
+                base += offsets.endOffset() + 1;
+                position += increment.getPositionIncrement() + analysis.positionGap();
+            }
+        }
+    }
+}

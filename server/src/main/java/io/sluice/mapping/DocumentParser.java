@@ -1,0 +1,268 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.mapping.field.GeoPoint;
+import io.sluice.mapping.field.Mapped;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.mapping.field.MappedObject;
+import io.sluice.mapping.field.MappedObject.Dynamic;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.lucene.index.IndexableField;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a document's source into Lucene fields in one streaming pass. What the index writer would refuse is a 400. */
+public final class DocumentParser {
+    /** The most Lucene fields that one document may make. */
+    static final int MAX_VALUES = 100_000;
+
+    private static final int PREVIEW_LENGTH = 100;
+
+    private static final ObjectReader PART =
+            Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    private final Schema schema;
+    private final String id;
+    private final JsonParser json;
+    private final List<IndexableField> fields = new ArrayList<>(48);
+    private final Map<String, JsonNode> additions = new LinkedHashMap<>();
+    private final boolean lenient;
+    private boolean copying;
+
+    private DocumentParser(Schema schema, String id, JsonParser json, boolean lenient) {
+        this.lenient = lenient;
+        this.schema = schema;
+        this.id = id;
+        this.json = json;
+    }
+
+    public static ParsedDocument parse(Schema schema, String id, byte[] source) {
+        DocumentParser pass = read(schema, id, source, false);
+        if (pass.additions.isEmpty()) return new ParsedDocument.Fields(pass.fields);
+        ObjectNode addition = Json.object();
+        // A document that its own additions would not accept must leave the mapping alone. What a template maps may
+        // lead to more fields.
+        for (int round = 0; !pass.additions.isEmpty(); round++) {
+            if (round > schema.rules().maxDepth())
+                throw SluiceException.mapping("the dynamic templates keep adding fields to this document");
+            addition.withObjectProperty("properties").setAll(pass.additions);
+            pass = read(schema.mergeDynamic(addition), id, source, false);
+        }
+        return new ParsedDocument.NeedsMapping(addition);
+    }
+
+    /** For a source that an older schema accepted, as in a log: it leaves out whatever this schema would refuse. */
+    public static List<IndexableField> parseLenient(Schema schema, String id, byte[] source) {
+        return read(schema, id, source, true).fields;
+    }
+
+    private static DocumentParser read(Schema schema, String id, byte[] source, boolean lenient) {
+        try (JsonParser json = Json.MAPPER.getFactory().createParser(source)) {
+            if (!(json instanceof UTF8StreamJsonParser) || json.nextToken() != JsonToken.START_OBJECT) {
+                throw SluiceException.mapping("failed to parse: a document must be a JSON object in UTF-8");
+            }
+            var pass = new DocumentParser(schema, id, json, lenient);
+            pass.object(schema.root());
+            if (json.nextToken() != null)
+                throw SluiceException.mapping("failed to parse: there is text after the document");
+            return pass;
+        } catch (IOException e) {
+
+            throw SluiceException.mapping("failed to parse: " + Json.complaint(e));
+        }
+    }
+
+    private void object(MappedObject object) throws IOException {
+        if (!object.enabled()) {
+            json.skipChildren();
+            return;
+        }
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            json.nextToken();
+            try {
+                property(object, name);
+            } catch (SluiceException e) {
+                refuse(e);
+            }
+        }
+    }
+
+    /** Reads the current value as the child of that name, which may be dotted. */
+    private void property(MappedObject parent, String name) throws IOException {
+        Mapped child = parent.children().get(name);
+        if (child != null) {
+            value(child, parent, name);
+            return;
+        }
+        if (name.isBlank() || name.startsWith(".") || name.endsWith(".") || name.contains("..")) {
+            throw SluiceException.mapping("field name [" + parent.prefix() + name + "] is empty or has an empty part");
+        }
+        int dot = name.indexOf('.');
+        if (dot < 0) {
+            if (acceptsNew(parent, name)) value(null, parent, name);
+            return;
+        }
+        String head = name.substring(0, dot);
+        MappedObject object = switch (parent.children().get(head)) {
+            case null -> acceptsNew(parent, head) ? newObject(parent, head) : null;
+            case MappedObject known -> known;
+            case MappedField field ->
+                throw SluiceException.mapping(
+                        "Could not add [" + parent.prefix() + name + "]: " + field + " is not an object");
+        };
+        if (object != null && object.enabled()) property(object, name.substring(dot + 1));
+        else json.skipChildren();
+    }
+
+    private void value(@Nullable Mapped mapped, MappedObject parent, String name) throws IOException {
+        JsonToken token = json.currentToken();
+        if (token.isStructStart() && mapped instanceof MappedGeoPoint places) {
+            for (JsonNode place : GeoPoint.values(PART.<JsonNode>readTree(json)).toList())
+                index(places, place.asToken(), place.isContainerNode() ? place.toString() : place.asText());
+        } else if (token == JsonToken.START_ARRAY && mapped == null && isTemplatedPlace(parent, name)) {
+            newObject(parent, name);
+            json.skipChildren();
+        } else if (token == JsonToken.START_ARRAY) {
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                try {
+                    value(mapped, parent, name);
+                } catch (SluiceException e) {
+                    refuse(e);
+                }
+            }
+        } else if (mapped instanceof MappedField field) {
+            field(field, token);
+        } else if (token == JsonToken.START_OBJECT) {
+            MappedObject object = mapped instanceof MappedObject known ? known : newObject(parent, name);
+            if (object != null) object(object);
+            else json.skipChildren();
+        } else if (token == JsonToken.VALUE_NULL) {
+            return;
+        } else if (mapped == null) {
+            addNew(parent, name, DynamicFields.definition(token, json.getText(), schema.mappings()));
+        } else if (mapped instanceof MappedObject object && object.enabled()) {
+            throw SluiceException.mapping("object mapping for [" + parent.prefix() + name + "] tried to parse field ["
+                    + name + "] as object, but found a concrete value");
+        }
+    }
+
+    private void field(MappedField field, JsonToken token) throws IOException {
+        if (token == JsonToken.START_OBJECT) {
+            if (!field.ignoresMalformed()) throw malformed(field, "{...}", "an object is not a value");
+            json.skipChildren();
+            return;
+        }
+        String text = json.getText();
+        index(field, token, text);
+        for (MappedField subfield : field.subfields()) index(subfield, token, text);
+        if (copying || field.copyTo().isEmpty()) return;
+        copying = true;
+        for (String target : field.copyTo()) {
+            try {
+                property(schema.root(), target);
+            } catch (SluiceException e) {
+                refuse(e);
+            }
+        }
+        copying = false;
+    }
+
+    private void index(MappedField field, JsonToken token, String text) throws IOException {
+        try {
+            if (fields.size() >= MAX_VALUES)
+                throw SluiceException.mapping("a document may index at most " + MAX_VALUES + " values");
+            field.index(token, text, fields);
+        } catch (IllegalArgumentException e) {
+            if (!field.ignoresMalformed()) refuse(malformed(field, text, String.valueOf(e.getMessage())));
+        } catch (SluiceException e) {
+            refuse(e);
+        }
+    }
+
+    /** Refuses the document, or in a lenient pass only the current value. */
+    private void refuse(SluiceException reason) throws IOException {
+        if (!lenient) throw reason;
+        json.skipChildren();
+    }
+
+    /** Whether an unknown child is to be mapped. If it is to be ignored, its value is skipped. */
+    private boolean acceptsNew(MappedObject parent, String name) throws IOException {
+        String prefix = parent.prefix();
+        if (prefix.isEmpty() && Schema.isReserved(name)) {
+            throw SluiceException.mapping(
+                    "Field [" + name + "] is a metadata field and cannot be added inside a document."
+                            + " Use the index API request parameters.");
+        }
+        if (parent.dynamic() == Dynamic.STRICT) throw notAllowed(parent, name);
+        if (parent.dynamic() == Dynamic.FALSE) json.skipChildren();
+        return parent.dynamic() != Dynamic.FALSE;
+    }
+
+    private static SluiceException notAllowed(MappedObject parent, String name) {
+        String prefix = parent.prefix();
+        String within = prefix.isEmpty() ? "_doc" : prefix.substring(0, prefix.length() - 1);
+        return new SluiceException(
+                400,
+                "strict_dynamic_mapping_exception",
+                "mapping set to " + parent.dynamic().name().toLowerCase(Locale.ROOT) + ", dynamic introduction of ["
+                        + name + "] within [" + within + "] is not allowed");
+    }
+
+    /** Whether a new array is a point's coordinates, and not a list of numbers. */
+    private boolean isTemplatedPlace(MappedObject parent, String name) {
+        ObjectNode templated = schema.templated(parent.prefix(), name, DynamicFields.typed("object"));
+        return templated != null && templated.path("type").asText().equals("geo_point");
+    }
+
+    /** Maps a new child, if its parent allows that. Returns whether it got the usual mapping. */
+    private boolean addNew(MappedObject parent, String name, ObjectNode usual) {
+        ObjectNode templated = schema.templated(parent.prefix(), name, usual);
+        if (templated == null && parent.dynamic() == Dynamic.STRICT_ALLOW_TEMPLATES) throw notAllowed(parent, name);
+        if (templated == null && parent.dynamic() == Dynamic.FALSE_ALLOW_TEMPLATES) return false;
+        add(parent.prefix() + name, Objects.requireNonNullElse(templated, usual));
+        return templated == null;
+    }
+
+    /** Null if its content is not to be read in this pass: it is ignored, or a template's mapping must be compiled first. */
+    private @Nullable MappedObject newObject(MappedObject parent, String name) {
+        String prefix = parent.prefix() + name + ".";
+        int maxDepth = schema.rules().maxDepth();
+        if (prefix.chars().filter(character -> character == '.').count() >= maxDepth)
+            throw MappingMerger.tooDeep(maxDepth, prefix);
+        ObjectNode definition = DynamicFields.typed("object");
+        return addNew(parent, name, definition)
+                ? new MappedObject(prefix, Dynamic.TRUE, true, Map.of(), definition)
+                : null;
+    }
+
+    private void add(String name, ObjectNode definition) {
+        JsonNode earlier = additions.putIfAbsent(name, definition);
+        // Taking the first type of [1, 1.5] would silently truncate the second value.
+        if (earlier != null) MappingMerger.requireSameType(earlier, definition, name);
+        if (additions.size() > schema.rules().maxFields())
+            throw MappingCompiler.tooManyFields(schema.rules().maxFields());
+    }
+
+    private SluiceException malformed(MappedField field, String value, String cause) {
+        return SluiceException.mapping("failed to parse " + field + " in document with id '" + id
+                + "'. Preview of field's value: '" + preview(value) + "': " + preview(cause));
+    }
+
+    private static String preview(String text) {
+        return text.length() <= 2 * PREVIEW_LENGTH ? text : text.substring(0, PREVIEW_LENGTH) + "...";
+    }
+}

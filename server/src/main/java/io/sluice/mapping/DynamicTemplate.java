@@ -1,0 +1,109 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.IndexRules;
+import io.sluice.source.Wildcards;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rule that gives some new fields a mapping other than the usual one.
+ *
+ * @param kind the JSON type that it applies to, or {@code *}
+ */
+record DynamicTemplate(
+        String kind,
+        String match,
+        @Nullable String unmatch,
+        String pathMatch,
+        @Nullable String pathUnmatch,
+        ObjectNode mapping) {
+    private static final List<String> KINDS = List.of("string", "long", "double", "boolean", "date", "object");
+
+    /** From an entry of {@code dynamic_templates}. */
+    static DynamicTemplate parse(JsonNode entry, IndexRules rules) {
+        if (!entry.isObject() || entry.size() != 1)
+            throw SluiceException.mapping("A dynamic template must be defined with a name");
+        String name = entry.fieldNames().next();
+        var options = new JsonOptions(entry.get(name), "dynamic template [" + name + "]", SluiceException::mapping);
+        if (!(options.require("mapping") instanceof ObjectNode mapping))
+            throw options.invalid("mapping", "must be an object");
+        options.onlyDefault("match_pattern", "simple");
+        var template = new DynamicTemplate(
+                options.text("match_mapping_type", "*"),
+                options.text("match", "*"),
+                options.text("unmatch"),
+                options.text("path_match", "*"),
+                options.text("path_unmatch"),
+                mapping);
+        options.finish();
+        if (!template.kind.equals("*") && !KINDS.contains(template.kind))
+            throw options.invalid("match_mapping_type", "must be * or one of " + KINDS);
+        template.requireUsable(rules, options);
+        return template;
+    }
+
+    /** Refuses now a mapping that no field could get, rather than each document that would need it. */
+    private void requireUsable(IndexRules rules, JsonOptions options) {
+        if (mapping.toString().contains("{name}")) return;
+        String complaint = null;
+        for (String candidate : kind.equals("*") ? KINDS : List.of(kind)) {
+            ObjectNode sample = Json.object();
+            sample.putObject("properties").set("sample", apply("sample", DynamicFields.typed(typeOf(candidate))));
+            try {
+                Schema.of(rules, sample);
+                return;
+            } catch (SluiceException e) {
+                if (complaint == null) complaint = e.getMessage();
+            }
+        }
+        throw options.error("has an invalid mapping: " + complaint);
+    }
+
+    private static String typeOf(String kind) {
+        return switch (kind) {
+            case "string" -> "text";
+            case "double" -> "float";
+            default -> kind;
+        };
+    }
+
+    /** The usual mapping is what the field would get without templates. */
+    boolean matches(String prefix, String name, ObjectNode usual) {
+        return (kind.equals("*") || typeOf(kind).equals(usual.path("type").asText()))
+                && Wildcards.matches(match, name)
+                && Wildcards.matches(pathMatch, prefix + name)
+                && (unmatch == null || !Wildcards.matches(unmatch, name))
+                && (pathUnmatch == null || !Wildcards.matches(pathUnmatch, prefix + name));
+    }
+
+    ObjectNode apply(String name, ObjectNode usual) {
+        String type = usual.path("type").asText();
+        ObjectNode definition = (ObjectNode)
+                fill(mapping, text -> text.replace("{dynamic_type}", type).replace("{name}", name));
+        if (!definition.has("type")) definition.put("type", type);
+        if (usual.has("format")
+                && !definition.has("format")
+                && definition.path("type").asText().equals("date")) definition.setAll(usual);
+        return definition;
+    }
+
+    private static JsonNode fill(JsonNode node, UnaryOperator<String> filler) {
+        if (node.isTextual()) return Json.MAPPER.getNodeFactory().textNode(filler.apply(node.asText()));
+        if (node.isArray())
+            return Json.MAPPER
+                    .createArrayNode()
+                    .addAll(node.valueStream()
+                            .map(element -> fill(element, filler))
+                            .toList());
+        if (!node.isObject()) return node;
+        ObjectNode filled = Json.object();
+        node.forEachEntry((key, value) -> filled.set(filler.apply(key), fill(value, filler)));
+        return filled;
+    }
+}

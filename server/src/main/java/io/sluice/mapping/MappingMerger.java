@@ -1,0 +1,136 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.mapping.field.Mapped;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedObject;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lays one mapping over another, as JSON, and expands dotted names into objects. {@link MappingCompiler} then checks
+ * the result, and {@link #requireCompatible} that indexed values keep their meaning.
+ *
+ * @param keepExisting whether a field that is already mapped stays as it is, as when two documents race to add it
+ */
+record MappingMerger(int maxDepth, boolean keepExisting) {
+    /** The parameters that do not change how a value, once accepted, is indexed. */
+    private static final Set<String> UPDATABLE = Set.of(
+            "fields",
+            "copy_to",
+            "meta",
+            "ignore_above",
+            "ignore_malformed",
+            "coerce",
+            "search_analyzer",
+            "search_quote_analyzer",
+            "eager_global_ordinals",
+            "use_similarity");
+
+    ObjectNode merge(ObjectNode current, ObjectNode addition) {
+        ObjectNode merged = current.deepCopy();
+        mergeObject(merged, addition, "", 1);
+        return merged;
+    }
+
+    static boolean isObject(JsonNode definition) {
+        return definition.path("type").asText("object").equals("object");
+    }
+
+    static void requireCompatible(Mapped before, @Nullable Mapped after, String name) {
+        if (before instanceof MappedObject object && after instanceof MappedObject next) {
+            if (object.enabled() != next.enabled()) throw conflict(name, "enabled", object.enabled(), next.enabled());
+            object.children()
+                    .forEach((key, child) ->
+                            requireCompatible(child, next.children().get(key), object.prefix() + key));
+        } else if (before instanceof MappedField field && after instanceof MappedField next) {
+            for (Mapped side : List.of(before, after)) {
+                side.definition().forEachEntry((parameter, _) -> {
+                    String was = field.definition().path(parameter).asText("default");
+                    String is = next.definition().path(parameter).asText("default");
+                    if (!UPDATABLE.contains(parameter) && !was.equals(is)) throw conflict(name, parameter, was, is);
+                });
+            }
+            // A write that races the change could be acknowledged with its value, and lose it when a new primary
+            // indexes it again.
+            if (field.coerces() && !next.coerces()) throw conflict(name, "coerce", true, false);
+            for (MappedField subfield : field.subfields()) {
+                next.subfields().stream()
+                        .filter(other -> other.name().equals(subfield.name()))
+                        .forEach(other -> requireCompatible(subfield, other, subfield.name()));
+            }
+        }
+    }
+
+    private void mergeObject(ObjectNode target, JsonNode source, String prefix, int depth) {
+        if (depth > maxDepth) throw tooDeep(maxDepth, prefix);
+        source.forEachEntry((option, value) -> {
+            if (!option.equals("properties")) target.set(option, value);
+        });
+        JsonNode properties = source.path("properties");
+        if (!properties.isObject() && !properties.isMissingNode()) {
+            throw SluiceException.mapping("[" + prefix + "properties] must be an object");
+        }
+        properties.forEachEntry((name, definition) -> mergeProperty(target, name, definition, prefix, depth));
+    }
+
+    private void mergeProperty(ObjectNode parent, String name, JsonNode definition, String prefix, int depth) {
+        if (name.isBlank()) throw SluiceException.illegalArgument("name cannot be empty string");
+        if (!definition.isObject()) throw SluiceException.mapping("Expected map for property [" + prefix + name + "]");
+        int dot = name.indexOf('.');
+        if (dot >= 0) {
+            ObjectNode implied = Json.object();
+            implied.putObject("properties").set(name.substring(dot + 1), definition);
+            mergeProperty(parent, name.substring(0, dot), implied, prefix, depth);
+            return;
+        }
+        ObjectNode siblings = parent.withObjectProperty("properties");
+        JsonNode existing = siblings.get(name);
+        if (isObject(definition) && (existing == null || isObject(existing))) {
+            if (existing == null && definition.isEmpty())
+                throw SluiceException.mapping("No type specified for field [" + prefix + name + "]");
+            mergeObject(siblings.withObjectProperty(name), definition, prefix + name + ".", depth + 1);
+        } else if (existing == null || !keepExisting) {
+            siblings.set(name, mergeField(existing, definition, prefix + name));
+        }
+    }
+
+    private static JsonNode mergeField(@Nullable JsonNode existing, JsonNode definition, String name) {
+        if (existing == null || !definition.isObject()) return definition.deepCopy();
+        requireSameType(existing, definition, name);
+        ObjectNode merged = definition.deepCopy();
+        if (existing.get("fields") instanceof ObjectNode subfields
+                && (!merged.has("fields") || merged.get("fields").isObject())) {
+            merged.set("fields", subfields);
+            definition
+                    .path("fields")
+                    .forEachEntry((key, subfield) ->
+                            subfields.set(key, mergeField(subfields.get(key), subfield, name + "." + key)));
+        }
+        return merged;
+    }
+
+    static void requireSameType(JsonNode existing, JsonNode definition, String name) {
+        String was = existing.path("type").asText("object");
+        String is = definition.path("type").asText("object");
+        if (!was.equals(is)) {
+            throw SluiceException.illegalArgument(
+                    "mapper [" + name + "] cannot be changed from type [" + was + "] to [" + is + "]");
+        }
+    }
+
+    static SluiceException tooDeep(int maxDepth, String prefix) {
+        return SluiceException.illegalArgument("Limit of mapping depth [" + maxDepth
+                + "] has been exceeded due to object field [" + prefix.substring(0, prefix.length() - 1) + "]");
+    }
+
+    static SluiceException conflict(String name, String parameter, Object was, Object is) {
+        return SluiceException.illegalArgument(
+                "Mapper for [" + name + "] conflicts with existing mapper: Cannot update parameter [" + parameter
+                        + "] from [" + was + "] to [" + is + "]");
+    }
+}

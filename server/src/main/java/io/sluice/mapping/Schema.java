@@ -1,0 +1,198 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.field.FieldSpec;
+import io.sluice.mapping.field.IndexRules;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedKeyword;
+import io.sluice.mapping.field.MappedObject;
+import io.sluice.mapping.field.MappedText;
+import io.sluice.source.Wildcards;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
+import org.jspecify.annotations.Nullable;
+
+/** One version of an index's mapping, compiled. Immutable. Whatever is wrong with a mapping is a 400. */
+public final class Schema {
+    private final IndexRules rules;
+    private final MappedObject root;
+    private final List<DynamicTemplate> templates;
+    private final Map<String, MappedField> fields;
+    private final Map<String, MappedField> metadataFields;
+    private final Map<String, List<String>> copySources = new HashMap<>();
+
+    private Schema(IndexRules rules, ObjectNode expanded) {
+        var compiler = new MappingCompiler(rules);
+        this.rules = rules;
+        root = compiler.root(expanded);
+        fields = compiler.fields();
+        for (MappedField field : fields.values()) {
+            for (String target : field.copyTo())
+                copySources.computeIfAbsent(target, _ -> new ArrayList<>()).add(field.name());
+        }
+        templates = compiler.templates();
+        metadataFields = Map.of(
+                "_id",
+                metadataField("_id", "keyword", Json.object()),
+                "_routing",
+                metadataField(
+                        "_routing",
+                        "keyword",
+                        Json.object().put("doc_values", false).put("use_similarity", true)),
+                "_seq_no",
+                metadataField("_seq_no", "long", Json.object().put("index", false)));
+    }
+
+    /** The settings are a tree, without the leading {@code index}. */
+    public static Schema of(ObjectNode settings, ObjectNode mappings) {
+        return of(IndexRules.of(settings), mappings);
+    }
+
+    static Schema of(IndexRules rules, ObjectNode mappings) {
+        return new Schema(rules, new MappingMerger(rules.maxDepth(), false).merge(Json.object(), mappings));
+    }
+
+    /** The canonical mapping, for the catalog and for clients. It must not be changed. */
+    public ObjectNode mappings() {
+        return root.definition();
+    }
+
+    /** This schema with a user's additions, which may not change what indexed values mean. */
+    public Schema merge(ObjectNode addition) {
+        return merge(addition, false);
+    }
+
+    /** This schema with a document's new fields. One that has been mapped meanwhile keeps its mapping. */
+    public Schema mergeDynamic(ObjectNode addition) {
+        return merge(addition, true);
+    }
+
+    /** The field of that full name, or null if it is unmapped or an object. */
+    public @Nullable MappedField field(String name) {
+        MappedField field = fields.get(name);
+        return field != null ? field : metadataFields.get(name);
+    }
+
+    /** The fields whose full names match, where {@code *} stands for any text. A wildcard skips metadata fields. */
+    public List<MappedField> fieldsMatching(String pattern) {
+        if (!pattern.contains("*")) return Stream.ofNullable(field(pattern)).toList();
+        return fields.values().stream()
+                .filter(field -> Wildcards.matches(pattern, field.name()))
+                .toList();
+    }
+
+    /** Where a source has the field's values. A multi-field such as {@code title.keyword} has its parent's. */
+    public String sourcePath(MappedField field) {
+        String parent = field.name().substring(0, Math.max(0, field.name().lastIndexOf('.')));
+        return fields.containsKey(parent) ? parent : field.name();
+    }
+
+    /** The fields whose values {@code copy_to} also gives to the named one. */
+    List<String> copiedTo(String name) {
+        return copySources.getOrDefault(name, List.of());
+    }
+
+    /** Whether the name is one of a document's metadata fields, which a mapping cannot define. */
+    public static boolean isReserved(String name) {
+        return MappingCompiler.RESERVED.contains(name);
+    }
+
+    /** Throws a 400 for a metadata field that {@link #field} does not describe, which would pass for an unmapped one. */
+    public void refuseOtherMetadata(String name, String use) {
+        if (isReserved(name) && field(name) == null)
+            throw SluiceException.illegalArgument(use + " does not support the metadata field [" + name + "]");
+    }
+
+    /** Whether each field of the older schema has the same parameters here. */
+    public boolean keepsFieldsOf(Schema older) {
+        return older.fields.values().stream().allMatch(was -> {
+            MappedField is = fields.get(was.name());
+            return is != null && is.definition().equals(was.definition());
+        });
+    }
+
+    public boolean routingRequired() {
+        return mappings().has("_routing");
+    }
+
+    public IndexRules rules() {
+        return rules;
+    }
+
+    /** For an index writer that takes only documents parsed with this schema. */
+    public Analyzer indexAnalyzer() {
+        return indexAnalyzer(() -> this);
+    }
+
+    /** Makes the terms that indexing makes, with their places in the text. The caller closes it. */
+    public Analyzer offsetAnalyzer() {
+        return new DelegatingAnalyzerWrapper(Analyzer.PER_FIELD_REUSE_STRATEGY) {
+            @Override
+            protected Analyzer getWrappedAnalyzer(String field) {
+                return switch (fields.get(field)) {
+                    case MappedText text -> text.analyzer();
+                    case MappedKeyword keyword ->
+                        Objects.requireNonNullElse(keyword.searchAnalyzer(false), Analyzers.KEYWORD);
+                    case null, default -> Analyzers.KEYWORD;
+                };
+            }
+
+            @Override
+            public int getPositionIncrementGap(String field) {
+                return fields.get(field) instanceof MappedText text ? text.positionGap() : 0;
+            }
+        };
+    }
+
+    static Analyzer indexAnalyzer(Supplier<Schema> latest) {
+        return new DelegatingAnalyzerWrapper(Analyzer.PER_FIELD_REUSE_STRATEGY) {
+            @Override
+            protected Analyzer getWrappedAnalyzer(String field) {
+                Schema schema = latest.get();
+                // The writer also asks about the gap between the values of fields that it does not analyze.
+                return schema.fields.get(field) instanceof MappedText text
+                        ? text.indexingAnalyzer()
+                        : Analyzers.KEYWORD;
+            }
+        };
+    }
+
+    /** The mapping that the first matching template gives a new field, or null if none matches. */
+    @Nullable
+    ObjectNode templated(String prefix, String name, ObjectNode usual) {
+        for (DynamicTemplate template : templates) {
+            if (template.matches(prefix, name, usual)) return template.apply(name, usual);
+        }
+        return null;
+    }
+
+    MappedObject root() {
+        return root;
+    }
+
+    private Schema merge(ObjectNode addition, boolean keepExisting) {
+        var merged = new Schema(rules, new MappingMerger(rules.maxDepth(), keepExisting).merge(mappings(), addition));
+        MappingMerger.requireCompatible(root, merged.root, "_doc");
+        // A document that was written without a key could no longer be read, updated or deleted by its id.
+        if (merged.routingRequired() != routingRequired())
+            throw MappingMerger.conflict("_routing", "required", routingRequired(), merged.routingRequired());
+        return merged;
+    }
+
+    /** Describes a field that the index writer adds, so that queries and sorts can use it. */
+    private MappedField metadataField(String name, String type, ObjectNode definition) {
+        var options = new JsonOptions(definition, name, SluiceException::mapping);
+        return new FieldSpec(name, type, options, rules, List.of()).create();
+    }
+}

@@ -1,0 +1,74 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.field.GeoPoint;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.mapping.field.ValueFormat;
+import io.sluice.source.SourcePaths;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field as a hit or a get shows it beside the source.
+ *
+ * @param format null for a field that is not a number
+ */
+public record ShownField(MappedField field, @Nullable ValueFormat format) {
+    /** A null pattern means the field's own. */
+    public static ShownField of(MappedField field, @Nullable String pattern) {
+        return new ShownField(field, field.isNumeric() || pattern != null ? field.format(pattern, null) : null);
+    }
+
+    public JsonNode ofDocValue(long docValue) {
+        if (field.type().equals("boolean")) return BooleanNode.valueOf(docValue != 0);
+        ValueFormat numbers = Objects.requireNonNull(format);
+        String text =
+                field.isDecimal() ? numbers.text(field.decode(docValue)) : numbers.exactText(field.exact(docValue));
+        return text != null ? TextNode.valueOf(text) : numbers.sortValue(docValue);
+    }
+
+    /** The values that a source has for it, as they were indexed. */
+    public List<JsonNode> inSource(Schema schema, JsonNode source) {
+        String path = schema.sourcePath(field);
+        if (field instanceof MappedGeoPoint) return places(SourcePaths.follow(source, path));
+        List<JsonNode> values = new ArrayList<>();
+        for (String text : indexedTexts(Stream.concat(Stream.of(path), schema.copiedTo(path).stream()), source)) {
+            // As text, since a date's format may count in seconds, and a number is taken for milliseconds.
+            JsonNode value = TextNode.valueOf(text);
+            try {
+                values.add(
+                        format == null
+                                ? value
+                                : ofDocValue(field.format(null, null).docValue(value, System::currentTimeMillis)));
+            } catch (SluiceException malformed) {
+                // The mapping ignores such values, or it came after the document. Either way the field lacks this one.
+            }
+        }
+        return values;
+    }
+
+    private List<String> indexedTexts(Stream<String> paths, JsonNode source) {
+        return paths.flatMap(path -> SourcePaths.valuesAndNulls(source, path))
+                .flatMap(value -> Stream.ofNullable(field.indexedText(value)))
+                .toList();
+    }
+
+    private static List<JsonNode> places(Stream<JsonNode> found) {
+        List<JsonNode> places = new ArrayList<>();
+        for (JsonNode value : found.flatMap(GeoPoint::values).toList()) {
+            try {
+                places.add(GeoPoint.parse(value).toGeoJson());
+            } catch (IllegalArgumentException malformed) {
+                // It was not indexed either.
+            }
+        }
+        return places;
+    }
+}

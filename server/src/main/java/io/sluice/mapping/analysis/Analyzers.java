@@ -1,0 +1,155 @@
+package io.sluice.mapping.analysis;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.core.KeywordAnalyzer;
+import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.jspecify.annotations.Nullable;
+
+/** The analyzers and normalizers of one index: those its settings define, then the built-in ones. Thread-safe. */
+public final class Analyzers {
+    /** Keeps the whole text as one term. */
+    public static final Analyzer KEYWORD = new KeywordAnalyzer();
+
+    private static final int MAX_STEPS = 20;
+    private static final int MAX_GROWTH = 32;
+    private static final Map<String, Analyzer> BUILT_IN = new ConcurrentHashMap<>();
+    /** What a filter's name stands for in OpenSearch, where that is not the type of that name with its defaults. */
+    private static final Map<String, JsonNode> PRESET_FILTERS =
+            Map.of("edge_ngram", Json.object().put("type", "edge_ngram").put("max_gram", 1));
+
+    private static final Analyzer LOWERCASE =
+            new Analyzers(Json.object(), 1).normalizer(options(Json.object().put("filter", "lowercase"), "normalizer"));
+
+    private final JsonNode settings;
+    private final int maxNgramDiff;
+    private final Map<String, Analyzer> analyzers = new HashMap<>();
+    private final Map<String, Analyzer> normalizers = new HashMap<>();
+
+    /** Builds everything in an index's {@code analysis} settings, so that a mistake is found when it is made. */
+    public Analyzers(JsonNode settings, int maxNgramDiff) {
+        this.settings = settings;
+        this.maxNgramDiff = maxNgramDiff;
+        JsonOptions sections = options(settings, "[analysis]");
+        define(sections, "char_filter", (name, _) -> charFilter(Json.MAPPER.valueToTree(name)));
+        define(sections, "tokenizer", (name, _) -> tokenizer(Json.MAPPER.valueToTree(name)));
+        define(sections, "filter", (name, _) -> filter(Json.MAPPER.valueToTree(name), Chain.WHITESPACE));
+        define(sections, "analyzer", (name, options) -> analyzers.put(name, analyzer(options)));
+        define(sections, "normalizer", (name, options) -> normalizers.put(name, normalizer(options)));
+        sections.finish();
+    }
+
+    public @Nullable Analyzer analyzer(String name) {
+        Analyzer defined = analyzers.get(name);
+        if (defined != null) return defined;
+        String type = name.equals("default") ? "standard" : name;
+        return BUILT_IN.computeIfAbsent(type, _ -> BuiltInAnalyzers.create(type, options(Json.object(), type)));
+    }
+
+    public String nameIfDefined(String name, String fallback) {
+        return analyzers.containsKey(name) ? name : fallback;
+    }
+
+    public Analyzer requireAnalyzer(String name, Function<String, SluiceException> failure) {
+        Analyzer analyzer = analyzer(name);
+        if (analyzer == null)
+            throw failure.apply("analyzer [" + name + "] has not been configured and is not built in");
+        return analyzer;
+    }
+
+    public Analyzer requireNormalizer(String name, Function<String, SluiceException> failure) {
+        Analyzer normalizer = normalizers.getOrDefault(name, name.equals("lowercase") ? LOWERCASE : null);
+        if (normalizer == null) throw failure.apply("normalizer [" + name + "] not found");
+        return normalizer;
+    }
+
+    /** The chain that {@code char_filter}, {@code tokenizer} and {@code filter} give, each by name or inline. */
+    public Analyzer chain(JsonOptions options) {
+        JsonNode tokenizer = options.get("tokenizer");
+        List<JsonNode> charFilters = options.list("char_filter");
+        List<JsonNode> filters = options.list("filter");
+        if (charFilters.size() + filters.size() > MAX_STEPS)
+            throw options.error("has more than " + MAX_STEPS + " filters");
+        List<CharFilters.Step> steps =
+                charFilters.stream().map(this::charFilter).toList();
+        if (steps.stream().mapToDouble(CharFilters.Step::growth).reduce(1, (one, other) -> one * other) > MAX_GROWTH) {
+            throw options.error("has character filters that can make a text more than " + MAX_GROWTH + " times longer");
+        }
+        Chain chain = new Chain(
+                steps.stream().map(CharFilters.Step::wrap).toList(),
+                tokenizer == null ? KeywordTokenizer::new : tokenizer(tokenizer),
+                List.of());
+        for (JsonNode reference : filters) {
+            Chain.Filter filter = filter(reference, chain);
+            if (tokenizer == null && filter.kind() != Chain.Kind.NORMALIZING) {
+                throw options.error("has no tokenizer, so it may not use the filter " + reference);
+            }
+            chain = chain.then(filter);
+        }
+        return chain.toAnalyzer();
+    }
+
+    private Analyzer analyzer(JsonOptions options) {
+        String type = options.text("type", "custom");
+        if (type.equals("custom")) options.require("tokenizer");
+        Analyzer analyzer = type.equals("custom") ? chain(options) : BuiltInAnalyzers.create(type, options);
+        if (analyzer == null) throw options.error("has the unsupported type [" + type + "]");
+        options.finish();
+        return analyzer;
+    }
+
+    private Analyzer normalizer(JsonOptions options) {
+        options.onlyDefault("type", "custom");
+        if (options.get("tokenizer") != null) throw options.error("cannot define a tokenizer");
+        Analyzer normalizer = chain(options);
+        options.finish();
+        return normalizer;
+    }
+
+    private CharFilters.Step charFilter(JsonNode reference) {
+        return step("char_filter", reference, CharFilters::create);
+    }
+
+    private Supplier<Tokenizer> tokenizer(JsonNode reference) {
+        return step("tokenizer", reference, options -> Tokenizers.create(options, maxNgramDiff));
+    }
+
+    private Chain.Filter filter(JsonNode reference, Chain before) {
+        return step("filter", reference, options -> TokenFilters.create(options, before, maxNgramDiff));
+    }
+
+    private <T> T step(String section, JsonNode reference, Function<JsonOptions, T> factory) {
+        JsonNode definition = reference;
+        if (reference.isTextual()) {
+            JsonNode defined = settings.path(section).get(reference.asText());
+            if (defined == null && section.equals("filter")) defined = PRESET_FILTERS.get(reference.asText());
+            definition = defined != null ? defined : Json.object().set("type", reference);
+        }
+        JsonOptions options = options(definition, section + " [" + reference.asText() + "]");
+        T step = factory.apply(options);
+        options.finish();
+        return step;
+    }
+
+    private static void define(JsonOptions sections, String section, BiConsumer<String, JsonOptions> builder) {
+        JsonNode definitions = sections.get(section);
+        if (definitions == null) return;
+        if (!definitions.isObject()) throw sections.invalid(section, "must be an object");
+        definitions.forEachEntry((name, body) -> builder.accept(name, options(body, section + " [" + name + "]")));
+    }
+
+    private static JsonOptions options(JsonNode node, String owner) {
+        return new JsonOptions(node, owner, SluiceException::illegalArgument);
+    }
+}

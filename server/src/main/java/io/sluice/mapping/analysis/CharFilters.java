@@ -1,0 +1,65 @@
+package io.sluice.mapping.analysis;
+
+import io.sluice.json.JsonOptions;
+import java.io.Reader;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
+import org.apache.lucene.analysis.charfilter.MappingCharFilter;
+import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
+
+/** Steps that change the text before it is split into tokens. */
+final class CharFilters {
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(u[0-9a-fA-F]{4}|.)");
+    private static final int MAX_RULE_LENGTH = 256;
+
+    /** A step, and how many times longer it can make a text. */
+    record Step(UnaryOperator<Reader> wrap, double growth) {}
+
+    private CharFilters() {}
+
+    static Step create(JsonOptions options) {
+        String type = options.requireText("type");
+        return switch (type) {
+            case "html_strip" -> {
+                Set<String> kept = Set.copyOf(options.texts("escaped_tags"));
+                yield new Step(reader -> new HTMLStripCharFilter(reader, kept), 1);
+            }
+            case "mapping" -> mapping(options);
+            default -> throw options.error("has the unsupported type [" + type + "]");
+        };
+    }
+
+    private static Step mapping(JsonOptions options) {
+        options.require("mappings");
+        var map = new NormalizeCharMap.Builder();
+        double growth = 1;
+        Set<String> seen = new HashSet<>();
+        for (String rule : options.texts("mappings")) {
+            int arrow = rule.lastIndexOf("=>");
+            String from = arrow < 0 ? "" : unescape(rule.substring(0, arrow).trim());
+            if (from.isEmpty() || !seen.add(from) || rule.length() > MAX_RULE_LENGTH) {
+                throw options.error("has an invalid, repeated or overlong rule: [" + rule + "]");
+            }
+            String to = unescape(rule.substring(arrow + 2).trim());
+            map.add(from, to);
+            growth = Math.max(growth, (double) to.length() / from.length());
+        }
+        NormalizeCharMap rules = map.build();
+        return new Step(reader -> new MappingCharFilter(rules, reader), growth);
+    }
+
+    private static String unescape(String text) {
+        return ESCAPE.matcher(text).replaceAll(match -> {
+            String code = match.group(1);
+            if (code.length() == 5)
+                return Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(code, 1, 5)));
+            return Matcher.quoteReplacement(
+                    "ntrbf".contains(code) ? match.group().translateEscapes() : code);
+        });
+    }
+}

@@ -1,0 +1,74 @@
+package io.sluice.mapping.analysis;
+
+import io.sluice.json.JsonOptions;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.de.GermanLightStemFilter;
+import org.apache.lucene.analysis.de.GermanMinimalStemFilter;
+import org.apache.lucene.analysis.en.EnglishMinimalStemFilter;
+import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
+import org.apache.lucene.analysis.en.KStemFilter;
+import org.apache.lucene.analysis.en.PorterStemFilter;
+import org.apache.lucene.analysis.es.SpanishLightStemFilter;
+import org.apache.lucene.analysis.fr.FrenchLightStemFilter;
+import org.apache.lucene.analysis.fr.FrenchMinimalStemFilter;
+import org.apache.lucene.analysis.it.ItalianLightStemFilter;
+import org.apache.lucene.analysis.pt.PortugueseLightStemFilter;
+import org.apache.lucene.analysis.snowball.SnowballFilter;
+
+/** The languages of the {@code stemmer} and {@code snowball} filters. */
+final class Stemmers {
+    private static final Set<String> SNOWBALL = Set.of(
+            "armenian",
+            "basque",
+            "catalan",
+            "danish",
+            "dutch",
+            "english",
+            "estonian",
+            "finnish",
+            "french",
+            "german",
+            "hungarian",
+            "irish",
+            "italian",
+            "lithuanian",
+            "norwegian",
+            "portuguese",
+            "romanian",
+            "russian",
+            "spanish",
+            "swedish",
+            "turkish");
+
+    private Stemmers() {}
+
+    static UnaryOperator<TokenStream> named(JsonOptions options) {
+        String language =
+                options.text("language", options.text("name", "english")).toLowerCase(Locale.ROOT);
+        return switch (language) {
+            case "english", "porter" -> PorterStemFilter::new;
+            case "porter2" -> snowball("english", options);
+            case "light_english", "kstem" -> KStemFilter::new;
+            case "minimal_english" -> EnglishMinimalStemFilter::new;
+            case "possessive_english" -> EnglishPossessiveFilter::new;
+            case "light_french" -> FrenchLightStemFilter::new;
+            case "minimal_french" -> FrenchMinimalStemFilter::new;
+            case "light_german" -> GermanLightStemFilter::new;
+            case "minimal_german" -> GermanMinimalStemFilter::new;
+            case "light_italian" -> ItalianLightStemFilter::new;
+            case "light_portuguese" -> PortugueseLightStemFilter::new;
+            case "light_spanish" -> SpanishLightStemFilter::new;
+            default -> snowball(language, options);
+        };
+    }
+
+    static UnaryOperator<TokenStream> snowball(String language, JsonOptions options) {
+        String name = language.toLowerCase(Locale.ROOT);
+        // Lucene loads the stemmer by class name, so only listed names may reach it.
+        if (!SNOWBALL.contains(name)) throw options.error("has the unsupported language [" + language + "]");
+        return in -> new SnowballFilter(in, Character.toUpperCase(name.charAt(0)) + name.substring(1));
+    }
+}

@@ -1,0 +1,166 @@
+package io.sluice.mapping.analysis;
+
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Chain.Filter;
+import io.sluice.mapping.analysis.Chain.Kind;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.text.ParseException;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.LowerCaseFilter;
+import org.apache.lucene.analysis.StopFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.cjk.CJKWidthFilter;
+import org.apache.lucene.analysis.core.DecimalDigitFilter;
+import org.apache.lucene.analysis.core.FlattenGraphFilter;
+import org.apache.lucene.analysis.core.UpperCaseFilter;
+import org.apache.lucene.analysis.de.GermanNormalizationFilter;
+import org.apache.lucene.analysis.en.EnglishAnalyzer;
+import org.apache.lucene.analysis.en.KStemFilter;
+import org.apache.lucene.analysis.en.PorterStemFilter;
+import org.apache.lucene.analysis.fr.FrenchAnalyzer;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.miscellaneous.KeywordRepeatFilter;
+import org.apache.lucene.analysis.miscellaneous.LengthFilter;
+import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
+import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
+import org.apache.lucene.analysis.miscellaneous.TrimFilter;
+import org.apache.lucene.analysis.miscellaneous.TruncateTokenFilter;
+import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
+import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
+import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
+import org.apache.lucene.analysis.ngram.NGramTokenFilter;
+import org.apache.lucene.analysis.reverse.ReverseStringFilter;
+import org.apache.lucene.analysis.synonym.SolrSynonymParser;
+import org.apache.lucene.analysis.synonym.SynonymFilter;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
+import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.analysis.tr.ApostropheFilter;
+import org.apache.lucene.analysis.util.ElisionFilter;
+
+/** Steps that change, add or drop tokens. */
+final class TokenFilters {
+    private TokenFilters() {}
+
+    /** @param before the steps ahead of this one, which synonym rules go through too */
+    static Filter create(JsonOptions options, Chain before, int maxNgramDiff) {
+        String type = options.requireText("type");
+        return switch (type) {
+            case "lowercase" -> normalizing(LowerCaseFilter::new);
+            case "uppercase" -> normalizing(UpperCaseFilter::new);
+            case "trim" -> normalizing(TrimFilter::new);
+            case "decimal_digit" -> normalizing(DecimalDigitFilter::new);
+            case "cjk_width" -> normalizing(CJKWidthFilter::new);
+            case "german_normalization" -> normalizing(GermanNormalizationFilter::new);
+            case "asciifolding" ->
+                options.flag("preserve_original", false)
+                        ? new Filter(Kind.NORMALIZING, in -> new ASCIIFoldingFilter(in, true), ASCIIFoldingFilter::new)
+                        : normalizing(ASCIIFoldingFilter::new);
+            case "elision" -> {
+                CharArraySet given = new CharArraySet(options.words("articles"), options.flag("articles_case", false));
+                yield normalizing(
+                        in -> new ElisionFilter(in, given.isEmpty() ? FrenchAnalyzer.DEFAULT_ARTICLES : given));
+            }
+            case "apostrophe" -> other(ApostropheFilter::new);
+            case "reverse" -> other(ReverseStringFilter::new);
+            case "flatten_graph" -> other(FlattenGraphFilter::new);
+            case "keyword_repeat" -> other(KeywordRepeatFilter::new);
+            case "remove_duplicates" -> other(RemoveDuplicatesTokenFilter::new);
+            case "porter_stem" -> other(PorterStemFilter::new);
+            case "kstem" -> other(KStemFilter::new);
+            case "stemmer" -> other(Stemmers.named(options));
+            case "snowball" -> other(Stemmers.snowball(options.text("language", "english"), options));
+            case "stop" -> {
+                var words = new CharArraySet(
+                        BuiltInAnalyzers.stopWords(options, EnglishAnalyzer.ENGLISH_STOP_WORDS_SET),
+                        options.flag("ignore_case", false));
+                options.onlyDefault("remove_trailing", "true");
+                yield other(in -> new StopFilter(in, words));
+            }
+            case "keyword_marker" -> {
+                var words = new CharArraySet(options.words("keywords"), options.flag("ignore_case", false));
+                yield other(in -> new SetKeywordMarkerFilter(in, words));
+            }
+            case "length" -> {
+                int min = options.integer("min", 0, 0, Integer.MAX_VALUE);
+                int max = options.integer("max", Integer.MAX_VALUE, min, Integer.MAX_VALUE);
+                yield other(in -> new LengthFilter(in, min, max));
+            }
+            case "truncate" -> {
+                int length = options.integer("length", 10, 1, Integer.MAX_VALUE);
+                yield other(in -> new TruncateTokenFilter(in, length));
+            }
+            case "edge_ngram" -> {
+                Grams grams = Grams.ofEdges(options);
+                boolean original = options.flag("preserve_original", false);
+                yield other(in -> new EdgeNGramTokenFilter(in, grams.min(), grams.max(), original));
+            }
+            case "ngram" -> {
+                Grams grams = Grams.of(options, maxNgramDiff);
+                boolean original = options.flag("preserve_original", false);
+                yield other(in -> new NGramTokenFilter(in, grams.min(), grams.max(), original));
+            }
+            case "word_delimiter_graph" -> wordDelimiter(options);
+            case "synonym" -> synonyms(options, before, false);
+            case "synonym_graph" -> synonyms(options, before, true);
+            default -> throw options.error("has the unsupported type [" + type + "]");
+        };
+    }
+
+    private static Filter wordDelimiter(JsonOptions options) {
+        int flags = (options.flag("generate_word_parts", true) ? WordDelimiterGraphFilter.GENERATE_WORD_PARTS : 0)
+                | (options.flag("generate_number_parts", true) ? WordDelimiterGraphFilter.GENERATE_NUMBER_PARTS : 0)
+                | (options.flag("catenate_words", false) ? WordDelimiterGraphFilter.CATENATE_WORDS : 0)
+                | (options.flag("catenate_numbers", false) ? WordDelimiterGraphFilter.CATENATE_NUMBERS : 0)
+                | (options.flag("catenate_all", false) ? WordDelimiterGraphFilter.CATENATE_ALL : 0)
+                | (options.flag("split_on_case_change", true) ? WordDelimiterGraphFilter.SPLIT_ON_CASE_CHANGE : 0)
+                | (options.flag("preserve_original", false) ? WordDelimiterGraphFilter.PRESERVE_ORIGINAL : 0)
+                | (options.flag("split_on_numerics", true) ? WordDelimiterGraphFilter.SPLIT_ON_NUMERICS : 0)
+                | (options.flag("stem_english_possessive", true) ? WordDelimiterGraphFilter.STEM_ENGLISH_POSSESSIVE : 0)
+                | (options.flag("ignore_keywords", false) ? WordDelimiterGraphFilter.IGNORE_KEYWORDS : 0);
+        boolean adjustOffsets = options.flag("adjust_offsets", true);
+        var protectedWords = new CharArraySet(options.words("protected_words"), false);
+        return other(in -> new WordDelimiterGraphFilter(
+                in, adjustOffsets, WordDelimiterIterator.DEFAULT_WORD_DELIM_TABLE, flags, protectedWords));
+    }
+
+    // OpenSearch's [synonym] is Lucene's deprecated filter, whose positions differ from a flattened graph's.
+    @SuppressWarnings("deprecation")
+    private static Filter synonyms(JsonOptions options, Chain before, boolean graph) {
+        if (options.get("synonyms_path") != null)
+            throw options.error("does not support [synonyms_path]; list them in [synonyms]");
+        options.require("synonyms");
+        options.onlyDefault("format", "solr");
+        boolean expand = options.flag("expand", true);
+        boolean lenient = options.flag("lenient", false);
+        SynonymMap map;
+        try (Analyzer analyzer = before.withoutSynonyms().toAnalyzer()) {
+            var parser = new SolrSynonymParser(true, expand, analyzer);
+            for (String rule : options.texts("synonyms")) {
+                try {
+                    parser.parse(new StringReader(rule));
+                } catch (ParseException e) {
+                    if (!lenient) throw options.error("cannot use the rule [" + rule + "]: " + e.getCause());
+                }
+            }
+            map = parser.build();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (map.fst == null) return other(UnaryOperator.identity());
+        UnaryOperator<TokenStream> wrap =
+                in -> graph ? new SynonymGraphFilter(in, map, false) : new SynonymFilter(in, map, false);
+        return new Filter(Kind.SYNONYMS, wrap, UnaryOperator.identity());
+    }
+
+    private static Filter normalizing(UnaryOperator<TokenStream> wrap) {
+        return new Filter(Kind.NORMALIZING, wrap, wrap);
+    }
+
+    private static Filter other(UnaryOperator<TokenStream> wrap) {
+        return new Filter(Kind.OTHER, wrap, UnaryOperator.identity());
+    }
+}

@@ -1,0 +1,44 @@
+package io.sluice.mapping.field;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Analyzers;
+import java.util.List;
+import java.util.Objects;
+
+/** The index settings that bear on mappings and queries. */
+public record IndexRules(
+        Analyzers analyzers,
+        int maxFields,
+        int maxDepth,
+        boolean coerce,
+        boolean ignoreMalformed,
+        int maxTerms,
+        List<String> defaultFields) {
+
+    public static IndexRules of(ObjectNode settings) {
+        JsonOptions index = group(settings, "");
+        JsonOptions mapping = group(settings, "/mapping");
+        List<String> defaultFields = group(settings, "/query").words("default_field");
+        return new IndexRules(
+                new Analyzers(
+                        Objects.requireNonNullElse(index.get("analysis"), Json.object()),
+                        index.integer("max_ngram_diff", 1, 0, Integer.MAX_VALUE)),
+                group(settings, "/mapping/total_fields").integer("limit", 1000, 0, Integer.MAX_VALUE),
+                // A mapping nests twice for each level, and the catalog that holds it must stay readable.
+                group(settings, "/mapping/depth").integer("limit", 20, 1, Json.MAX_NESTING / 2 - 10),
+                mapping.flag("coerce", true),
+                mapping.flag("ignore_malformed", false),
+                index.integer("max_terms_count", 65_536, 1, Integer.MAX_VALUE),
+                defaultFields.isEmpty() ? List.of("*") : defaultFields);
+    }
+
+    private static JsonOptions group(ObjectNode settings, String pointer) {
+        JsonNode group = settings.at(pointer);
+        String name = "[index" + pointer.replace('/', '.') + "]";
+        return new JsonOptions(group.isMissingNode() ? Json.object() : group, name, SluiceException::illegalArgument);
+    }
+}

@@ -1,0 +1,139 @@
+package io.sluice.mapping.field;
+
+import com.fasterxml.jackson.core.JsonToken;
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Analyzers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.StopwordAnalyzerBase;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.FieldType;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
+
+/** A string that an analyzer splits into terms. */
+public final class MappedText extends MappedTerms {
+    /** The default gap between the values of an array, so that no phrase spans two. */
+    public static final int POSITION_GAP = 100;
+
+    /** With the limit on one document's values, this keeps positions inside an int. */
+    private static final int MAX_POSITION_GAP = 10_000;
+    /** A shorter text could hold a term that is too long only if its analyzer made it 32 times longer. */
+    private static final int SAFE_LENGTH = 1024;
+
+    private enum Postings {
+        DOCS,
+        FREQS,
+        POSITIONS,
+        OFFSETS
+    }
+
+    private enum TermVector {
+        NO,
+        YES,
+        WITH_POSITIONS,
+        WITH_OFFSETS,
+        WITH_POSITIONS_OFFSETS
+    }
+
+    private final Analyzer analyzer;
+    private final int positionGap;
+    private final Analyzer indexingAnalyzer;
+    private final Analyzer searchAnalyzer;
+    private final Analyzer phraseAnalyzer;
+    private final FieldType luceneType = new FieldType();
+
+    MappedText(FieldSpec spec) {
+        super(spec);
+        JsonOptions options = spec.options();
+        Analyzers analyzers = spec.rules().analyzers();
+        String indexName = options.text("analyzer", "default");
+        String searchName = options.text("search_analyzer", analyzers.nameIfDefined("default_search", indexName));
+        String phraseName =
+                options.text("search_quote_analyzer", analyzers.nameIfDefined("default_search_quoted", searchName));
+        analyzer = analyzers.requireAnalyzer(indexName, SluiceException::mapping);
+        searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
+        phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);
+        positionGap = options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP);
+        indexingAnalyzer = new IndexingAnalyzer(analyzer, positionGap);
+        luceneType.setOmitNorms(!options.flag("norms", true));
+        luceneType.setIndexOptions(
+                switch (options.choice("index_options", Postings.POSITIONS)) {
+                    case DOCS -> IndexOptions.DOCS;
+                    case FREQS -> IndexOptions.DOCS_AND_FREQS;
+                    case POSITIONS, OFFSETS -> IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
+                });
+        luceneType.freeze();
+        // Highlighting analyzes the source again, so neither these nor offsets need to be indexed.
+        options.choice("term_vector", TermVector.NO);
+        options.onlyDefault("fielddata", "false");
+        options.onlyDefault("index_phrases", "false");
+    }
+
+    public Analyzer analyzer() {
+        return analyzer;
+    }
+
+    /** How many positions are left empty between the values of an array. */
+    public int positionGap() {
+        return positionGap;
+    }
+
+    public Analyzer indexingAnalyzer() {
+        return indexingAnalyzer;
+    }
+
+    @Override
+    public DocValues docValues() {
+        return DocValues.NONE;
+    }
+
+    @Override
+    public Analyzer searchAnalyzer(boolean phrase) {
+        return phrase ? phraseAnalyzer : searchAnalyzer;
+    }
+
+    @Override
+    public boolean hasPositions() {
+        return luceneType.indexOptions() == IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
+    }
+
+    @Override
+    public Query termQuery(String value, LongSupplier nowMillis) {
+        requireSearchable();
+        return new TermQuery(new Term(name(), value));
+    }
+
+    @Override
+    boolean showsExistence() {
+        return !luceneType.omitNorms();
+    }
+
+    @Override
+    void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        if (!indexed) return;
+        // The standard and language analyzers cut long words, so they are spared this second pass.
+        if (text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase)) checkTerms(text);
+        out.add(new Field(name(), text, luceneType));
+    }
+
+    private void checkTerms(String text) {
+        try (TokenStream tokens = analyzer.tokenStream(name(), text)) {
+            TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+            tokens.reset();
+            while (tokens.incrementToken()) requireIndexable(term.getBytesRef());
+            tokens.end();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.sluice.node;
+
+import io.sluice.catalog.CatalogService;
+import io.sluice.cluster.Layout;
+import io.sluice.control.ClusterNode;
+import io.sluice.id.ShardId;
+import io.sluice.metrics.NodeMetrics;
+import io.sluice.replication.Replication;
+import io.sluice.replication.cleanup.Janitor;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.publish.WriterFigures;
+import io.sluice.runtime.Fibers;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's slow chores: its own disk, its metrics, and the bucket while it is the controller. */
+record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalog, Replication replication) {
+    private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
+    private static final long DISK_EVERY_MILLIS = 2_000;
+    private static final long METRICS_EVERY_MILLIS = 1_000;
+
+    void tendDisk(ShardDisk disk, LuceneHost host, StatusBoard status) {
+        while (true) {
+            node.fibers().sleep(DISK_EVERY_MILLIS);
+            try {
+                node.fibers().perform(() -> {
+                    for (ShardId shard : disk.stored()) {
+                        if (isSpare(shard)) host.discardUnless(shard, () -> replication.usesFolder(shard));
+                    }
+                    disk.emptyTrash();
+                    status.measure(disk);
+                });
+            } catch (UncheckedIOException e) {
+                LOG.warn("could not tidy the data folder: {}", e.getMessage());
+            }
+        }
+    }
+
+    void tendBucket() {
+        Janitor janitor = new Janitor(node);
+        while (true) {
+            node.fibers().sleep(node.cleanupGraceMillis());
+            if (!cluster.isController()) continue;
+            // Finishes a deletion whose node died halfway. If this fails too, the next round tries again.
+            List<ShardId> deleted = catalog.current().deleted();
+            if (!deleted.isEmpty()) node.fibers().waitFor(catalog.retire(deleted), Fibers.FOREVER);
+            janitor.sweep(this::inCatalog);
+        }
+    }
+
+    void tendMetrics(NodeMetrics metrics) {
+        while (true) {
+            WriterFigures writer = replication.writerFigures();
+            double logStretch = node.bucket().budget().logStretch();
+            node.fibers().perform(() -> metrics.update(writer, logStretch));
+            node.fibers().sleep(METRICS_EVERY_MILLIS);
+        }
+    }
+
+    /** A folder that is no longer assigned is kept until the copies that replace it serve: it may be wanted back. */
+    private boolean isSpare(ShardId shard) {
+        Layout.Assignment assignment = node.assignment(shard);
+        if (assignment == null) return !inCatalog(shard);
+        return assignment.primary() != null
+                && assignment.loading().isEmpty()
+                && !assignment.copies().contains(node.name());
+    }
+
+    private boolean inCatalog(ShardId shard) {
+        return catalog.current().byUuid(shard.indexUuid()) != null;
+    }
+}

@@ -1,0 +1,111 @@
+package io.sluice.node;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.Failures;
+import io.sluice.id.ShardId;
+import io.sluice.index.IndexResources;
+import io.sluice.index.LuceneStorage;
+import io.sluice.shard.Primary;
+import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.ShardHost;
+import io.sluice.shard.ShardStorage;
+import io.sluice.shard.Snapshot;
+import io.sluice.write.primary.Primaries;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives replication its Lucene shards. */
+final class LuceneHost implements ShardHost {
+    private static final Logger LOG = LoggerFactory.getLogger(LuceneHost.class);
+    private static final long DEFAULT_REFRESH_MILLIS = 1_000;
+
+    private final ShardDisk disk;
+    private final IndexResources resources;
+    private final CatalogService catalog;
+    private final Primaries primaries;
+    private final Consumer<ShardId> onDamage;
+    private final Map<ShardId, LuceneStorage> opened = new ConcurrentHashMap<>();
+
+    LuceneHost(
+            ShardDisk disk,
+            IndexResources resources,
+            CatalogService catalog,
+            Primaries primaries,
+            Consumer<ShardId> onDamage) {
+        this.disk = disk;
+        this.resources = resources;
+        this.catalog = catalog;
+        this.primaries = primaries;
+        this.onDamage = onDamage;
+    }
+
+    @Override
+    public synchronized ShardStorage open(ShardId shard) throws IOException {
+        LuceneStorage storage = LuceneStorage.open(disk.folder(shard), resources, _ -> onDamage.accept(shard));
+        opened.put(shard, storage);
+        return storage;
+    }
+
+    /** Moves the shard's folder to the trash, unless it turns out to be in use. */
+    synchronized void discardUnless(ShardId shard, BooleanSupplier inUse) throws IOException {
+        if (inUse.getAsBoolean()) return;
+        opened.remove(shard);
+        disk.discard(shard);
+    }
+
+    @Override
+    public void requireMapping(ShardId shard, long mappingVersion) {
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        if (index == null || index.mappingVersion() < mappingVersion) refreshCatalog(shard);
+    }
+
+    @Override
+    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
+            throws IOException {
+        // The log may use fields that are newer than the base's mapping.
+        requireMapping(shard, Math.max(base == null ? 0 : base.mappingVersion(), Primaries.mappingVersion(records)));
+        long startNanos = System.nanoTime();
+        Primary primary =
+                primaries.promote(shard, Objects.requireNonNull(opened.get(shard)), term, base, records, link);
+        LOG.info(
+                "opened the primary of {} and replayed its log in {} ms",
+                shard,
+                (System.nanoTime() - startNanos) / 1_000_000);
+        return primary;
+    }
+
+    @Override
+    public boolean isDeleted(ShardId shard) {
+        return catalog.current().deleted().contains(shard);
+    }
+
+    @Override
+    public long refreshIntervalMillis(ShardId shard) {
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        return index == null ? DEFAULT_REFRESH_MILLIS : index.refreshMillis();
+    }
+
+    /** Neither a silent store nor a deleted index is this disk's fault, so they cancel the step and do not fail it. */
+    private void refreshCatalog(ShardId shard) {
+        Catalog latest;
+        try {
+            latest = catalog.refresh().join();
+        } catch (CompletionException e) {
+            throw new CancellationException(Failures.unwrap(e).getMessage());
+        }
+        if (latest.byUuid(shard.indexUuid()) == null)
+            throw new CancellationException("the index of " + shard + " is deleted");
+    }
+}

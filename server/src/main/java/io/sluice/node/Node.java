@@ -1,0 +1,259 @@
+package io.sluice.node;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.ConditionalWriteCheck;
+import io.sluice.blob.Priority;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.S3Settings;
+import io.sluice.capacity.LowPriority;
+import io.sluice.catalog.BucketCatalog;
+import io.sluice.catalog.SharedCatalog;
+import io.sluice.cluster.Layout;
+import io.sluice.control.ClusterNode;
+import io.sluice.control.ClusterSettings;
+import io.sluice.format.Keys;
+import io.sluice.http.Vertxes;
+import io.sluice.id.ShardId;
+import io.sluice.index.IndexResources;
+import io.sluice.index.LocalCopies;
+import io.sluice.mapping.Schemas;
+import io.sluice.metrics.MeteredStore;
+import io.sluice.metrics.Metrics;
+import io.sluice.metrics.NodeMetrics;
+import io.sluice.replication.Replication;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.Retirement;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestServer;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.AdminEndpoints;
+import io.sluice.rest.document.DocumentEndpoints;
+import io.sluice.rest.search.SearchEndpoints;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.ThreadFibers;
+import io.sluice.search.SearchService;
+import io.sluice.security.Security;
+import io.sluice.transport.AddressBook;
+import io.sluice.transport.Transport.Lane;
+import io.sluice.transport.tcp.TcpTransport;
+import io.sluice.warmup.SlowStart;
+import io.sluice.warmup.WarmUp;
+import io.sluice.write.primary.Primaries;
+import io.sluice.write.route.WriteRouter;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node: every part, built in the order in which they depend on each other. */
+final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final long HAND_OVER_SECONDS = 30;
+
+    private final Fibers fibers = new ThreadFibers();
+    private final Vertx vertx = Vertxes.start();
+    private final PrometheusMeterRegistry meters = Metrics.newRegistry();
+    private final TcpTransport transport;
+    private final SharedCatalog catalog;
+    private final ClusterNode cluster;
+    private final Replication replication;
+    private final RestServer server;
+    private final Duration stopNotice;
+    private volatile boolean stopping;
+    private volatile boolean alive;
+
+    Node(NodeCommand options) throws IOException {
+        stopNotice = options.stopNotice;
+        Security security = options.security.securityToListenOn(options.bind);
+        String httpUrl = (security == null ? "http://" : "https://") + options.advertisedHost() + ":" + options.port;
+        ClusterSettings settings = new ClusterSettings(
+                options.name,
+                options.zone,
+                httpUrl,
+                options.advertisedTransport(),
+                options.coordinators,
+                options.storeRps,
+                options.replaceAfter,
+                security);
+        ShardDisk disk = new ShardDisk(options.directory);
+        IndexResources resources = new IndexResources();
+        S3Settings store = options.store.toSettings(options.name, security);
+        SlowStart slowStart =
+                new SlowStart(options.slowStart, Runtime.getRuntime().availableProcessors());
+        WarmUp warmUp = new WarmUp(
+                new WarmUp.Plan(
+                        disk.scratch(),
+                        options.warmUpRounds,
+                        security != null || store.usesTls(),
+                        !disk.stored().isEmpty()),
+                slowStart,
+                security);
+
+        BlobStore urgent = new S3BlobStore(store);
+        requireAccess(urgent);
+        BlobStore bulk = new S3BlobStore(store);
+        // Moving merged segments takes a core for each few hundred MB/s, and no search or write waits for it.
+        DownloadBrake brake = new DownloadBrake(LockSupport::parkNanos);
+        BlobStore background = new S3BlobStore(store, LowPriority.backgroundThreads("transfer-"), brake);
+        Bucket bucket = new Bucket(
+                fibers,
+                priority -> new MeteredStore(
+                        switch (priority) {
+                            case URGENT -> urgent;
+                            case CATCH_UP, RECOVERY -> bulk;
+                            case MERGE, LARGE_MERGE, CLEANUP -> background;
+                        },
+                        priority,
+                        meters),
+                Bucket.PART_BYTES);
+        BucketCatalog storedCatalog = fibers.supply(() -> openBucket(bucket)).join();
+
+        AddressBook addresses = new AddressBook();
+        transport = new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security);
+        catalog = new SharedCatalog(
+                fibers, storedCatalog, transport, this::audience, new Retirement(fibers, bucket)::retire);
+        StatusBoard status = new StatusBoard(fibers, bucket, disk);
+        cluster = new ClusterNode(
+                settings,
+                transport,
+                addresses,
+                catalog,
+                status::current,
+                share -> fibers.start(() -> bucket.budget().setShare(share)));
+
+        Schemas schemas = new Schemas(catalog);
+        LuceneHost host = new LuceneHost(
+                disk, resources, catalog, new Primaries(catalog, schemas, cluster, transport), this::onDamage);
+        NodeContext context = new NodeContext(
+                fibers,
+                bucket,
+                transport,
+                cluster,
+                host,
+                options.cleanupGrace.toMillis(),
+                NodeContext.PACK_BYTES,
+                status::onChange);
+        replication = new Replication(context);
+        LocalCopies copies = new ServedCopies(fibers, replication);
+        SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters);
+        brake.watch(searches::delayNanos);
+        List<Route> routes = routes(schemas, copies, searches);
+
+        warmUp.awaitOpeningRounds();
+        Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
+        fibers.run(replication::start).join();
+        fibers.start(storedCatalog::keepFresh);
+        fibers.start(() -> status.keepCurrent(
+                replication, new Warmth(fibers, cluster, slowStart), searches::delayNanos, cluster::statusChanged));
+        fibers.start(() -> chores.tendDisk(disk, host, status));
+        fibers.start(chores::tendBucket);
+        NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);
+        fibers.start(() -> chores.tendMetrics(metrics));
+        Readiness readiness = new Readiness(fibers, cluster, catalog, copies);
+        server = RestServer.start(
+                vertx,
+                new RestServer.Options(options.bind, options.port, security),
+                routes,
+                meters,
+                () -> !stopping && readiness.isReady());
+        cluster.onChange(this::onLayout);
+        cluster.start();
+        LOG.info("{} listens at {}", options.name, httpUrl);
+    }
+
+    /** Hands the primaries over, and then lets the requests under way finish. */
+    void stop() {
+        stopping = true;
+        // The kernel resets a connection that is being opened as its port closes, so a load balancer must stop sending
+        // first.
+        CompletableFuture<Void> notice = fibers.run(() -> fibers.sleep(stopNotice.toMillis()));
+        LOG.info("handing over");
+        cluster.leave()
+                .orTimeout(HAND_OVER_SECONDS, TimeUnit.SECONDS)
+                .handle((_, failure) -> {
+                    if (failure != null)
+                        LOG.warn("stopping before the hand-over is done; the primaries will fail over");
+                    return true;
+                })
+                .join();
+        notice.join();
+        server.close();
+        cluster.close();
+        transport.close();
+        LOG.info("stopped");
+    }
+
+    /** A store that is down is waited for. One that says no, to the keys or the bucket's name, will not change its mind. */
+    private static void requireAccess(BlobStore store) throws IOException {
+        try {
+            store.get(Keys.CATALOG).join();
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof BlobException failure) || failure.kind() == BlobException.Kind.NOT_FOUND)
+                return;
+            if (failure.kind() == BlobException.Kind.REFUSED)
+                throw new IOException("the blob store refuses this node", failure);
+            LOG.warn("waiting for the blob store: {}", failure.getMessage());
+        }
+    }
+
+    private BucketCatalog openBucket(Bucket bucket) {
+        // The catalog comes first: nothing is written to a bucket in a format that this release cannot read.
+        BucketCatalog opened = new BucketCatalog(fibers, bucket);
+        ConditionalWriteCheck.run(bucket.requests(Priority.URGENT, () -> true));
+        return opened;
+    }
+
+    private List<Route> routes(Schemas schemas, LocalCopies copies, SearchService searches) {
+        WriteRouter writes = new WriteRouter(catalog, cluster, transport);
+        FunctionCounter.builder("sluice.write.rejected.items", writes, WriteRouter::rejectedItems)
+                .register(meters);
+        for (Lane lane : Lane.values()) {
+            Tags tags = Tags.of("lane", lane.name().toLowerCase(Locale.ROOT));
+            meters.more().counter("sluice.transport.sent.bytes", tags, transport, it -> it.bytesSent(lane));
+            meters.more().counter("sluice.transport.received.bytes", tags, transport, it -> it.bytesReceived(lane));
+        }
+        IndexResolver resolver = new IndexResolver(catalog);
+        AdminEndpoints admin =
+                new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
+        DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, admin.indexCreator(), schemas);
+        return Stream.of(
+                        admin.routes(),
+                        documents.routes(),
+                        new SearchEndpoints(searches, resolver, documents::source).routes())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private SharedCatalog.Audience audience() {
+        Layout layout = cluster.layout();
+        Map<Boolean, List<String>> byAlive =
+                layout.nodes().keySet().stream().collect(Collectors.partitioningBy(layout::isAlive));
+        return new SharedCatalog.Audience(
+                byAlive.getOrDefault(true, List.of()), byAlive.getOrDefault(false, List.of()));
+    }
+
+    private void onLayout(Layout layout) {
+        boolean wasAlive = alive;
+        alive = layout.isAlive(cluster.localNode());
+        if (alive && !wasAlive) catalog.onJoined();
+    }
+
+    private void onDamage(ShardId shard) {
+        fibers.start(() -> replication.reopen(shard));
+    }
+}

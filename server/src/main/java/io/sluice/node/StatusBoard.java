@@ -1,0 +1,81 @@
+package io.sluice.node;
+
+import io.sluice.blob.Bucket;
+import io.sluice.blob.StoreHealth;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.id.ShardId;
+import io.sluice.replication.Replication;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Signal;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Keeps this node's status ready for the controller, which asks from threads that must not wait. */
+final class StatusBoard {
+    private static final long UPDATE_EVERY_MILLIS = 200;
+
+    /** A takeover changes many shards at once, and one report can carry them all. */
+    private static final long MIN_GAP_MILLIS = 5;
+
+    private final Fibers fibers;
+    private final Bucket bucket;
+    private final Signal changed;
+    private volatile boolean urgent;
+    private volatile DiskState disk;
+    private volatile NodeStatus current;
+
+    private record DiskState(long freeBytes, long totalBytes, List<ShardId> shards) {
+        static DiskState of(ShardDisk disk) throws IOException {
+            return new DiskState(disk.freeBytes(), disk.totalBytes(), disk.stored());
+        }
+    }
+
+    StatusBoard(Fibers fibers, Bucket bucket, ShardDisk shardDisk) throws IOException {
+        this.fibers = fibers;
+        this.bucket = bucket;
+        this.changed = new Signal(fibers);
+        this.disk = DiskState.of(shardDisk);
+        this.current = new NodeStatus(
+                0, disk.freeBytes(), disk.totalBytes(), 0, 0, disk.shards(), List.of(), List.of(), 0, false);
+    }
+
+    NodeStatus current() {
+        return current;
+    }
+
+    void onChange() {
+        urgent = true;
+        changed.raise();
+    }
+
+    /** This touches the disk. */
+    void measure(ShardDisk shardDisk) throws IOException {
+        disk = DiskState.of(shardDisk);
+    }
+
+    void keepCurrent(Replication replication, Warmth warmth, LongSupplier searchDelayNanos, Runnable tellController) {
+        Overload overload = new Overload();
+        while (true) {
+            changed.await(UPDATE_EVERY_MILLIS);
+            boolean tell = urgent;
+            urgent = false;
+            DiskState now = disk;
+            StoreHealth store = bucket.health();
+            List<NodeStatus.CopyStatus> copies = replication.copies();
+            current = new NodeStatus(
+                    store.failingMillis(),
+                    now.freeBytes(),
+                    now.totalBytes(),
+                    store.requestsPerSecond(),
+                    bucket.budget().share(),
+                    now.shards(),
+                    copies,
+                    replication.primaries(),
+                    warmth.given(copies),
+                    overload.given(searchDelayNanos.getAsLong(), fibers.millis()));
+            if (tell) tellController.run();
+            fibers.sleep(MIN_GAP_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.sluice.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.lucene.search.IndexSearcher;
+
+/**
+ * The fields that a list such as {@code ["title^3", "tag*"]} names, with their boosts.
+ *
+ * @param everything whether the list asked for all fields, so that a value need not fit each of them
+ */
+record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
+    /** An empty list means the index's default fields. */
+    static FieldWeights of(QueryScope scope, List<String> given) {
+        if (given.size() > IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
+        Map<String, Float> patterns = new LinkedHashMap<>();
+        for (String entry : given.isEmpty() ? scope.schema().rules().defaultFields() : given) {
+            int caret = entry.indexOf('^');
+            patterns.put(
+                    caret < 0 ? entry : entry.substring(0, caret),
+                    caret < 0 ? 1 : Float.parseFloat(entry.substring(caret + 1)));
+        }
+        Map<MappedField, Float> boosts = new LinkedHashMap<>();
+        patterns.forEach((pattern, boost) -> {
+            boolean wildcard = pattern.contains("*");
+            for (MappedField field : wildcard
+                    ? scope.schema().fieldsMatching(pattern)
+                    : Stream.ofNullable(scope.field(pattern)).toList()) {
+                if (!wildcard || (field.searchable() && !(field instanceof MappedGeoPoint)))
+                    boosts.merge(field, boost, (one, other) -> one * other);
+            }
+        });
+        return new FieldWeights(boosts, patterns.containsKey("*"));
+    }
+
+    static FieldWeights read(QueryScope scope, String type, JsonOptions options) {
+        if (options.list("fields").stream().anyMatch(JsonNode::isNull)) {
+            throw SluiceException.parsing("[" + type + "] field name in [fields] cannot be null");
+        }
+        return of(scope, options.texts("fields"));
+    }
+}

@@ -1,0 +1,62 @@
+package io.sluice.query;
+
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import java.util.List;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+
+/** Ways to wrap and join Lucene queries that several query types share. */
+final class Queries {
+    /** Boosts multiply down a tree, and a score must stay a finite float. */
+    private static final float MAX_FACTOR = 1e12f;
+
+    private Queries() {}
+
+    static float factor(JsonOptions options, String name, float fallback) {
+        double value = options.number(name, fallback);
+        if (value < 0 || value > MAX_FACTOR)
+            throw SluiceException.illegalArgument(
+                    "[" + name + "] must be from 0 to " + MAX_FACTOR + ", but was " + value);
+        return (float) value;
+    }
+
+    static Query boost(Query query, float boost) {
+        return boost == 1 || query instanceof MatchNoDocsQuery ? query : new BoostQuery(query, boost);
+    }
+
+    static Query best(List<Query> queries, float tieBreaker) {
+        if (queries.isEmpty()) return MatchNoDocsQuery.INSTANCE;
+        return queries.size() == 1 ? queries.getFirst() : new DisjunctionMaxQuery(queries, tieBreaker);
+    }
+
+    /** Lucene can skip the best match of a phrase with several terms at one position, so such a phrase must not skip. */
+    static Query scoringEveryMatch(Query query) {
+        return new FunctionScoreQuery(
+                query, new Scoring(List.of(), Scoring.Fold.FIRST, Scoring.Blend.MULTIPLY, Float.MAX_VALUE), 0);
+    }
+
+    static Query any(List<Query> queries) {
+        var any = new BooleanQuery.Builder();
+        for (Query query : queries) any.add(query, BooleanClause.Occur.SHOULD);
+        return any.build();
+    }
+
+    /** In Lucene, a query that only excludes matches nothing. Users mean everything else. */
+    static Query allowingOnlyNegatives(Query query) {
+        if (!(query instanceof BooleanQuery bool)
+                || bool.clauses().isEmpty()
+                || !bool.clauses().stream().allMatch(BooleanClause::isProhibited)) {
+            return query;
+        }
+        return new BooleanQuery.Builder()
+                .add(bool.clauses())
+                .add(MatchAllDocsQuery.INSTANCE, BooleanClause.Occur.FILTER)
+                .build();
+    }
+}

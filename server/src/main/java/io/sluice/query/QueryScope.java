@@ -1,0 +1,72 @@
+package io.sluice.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedField;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.IndexSearcher;
+import org.jspecify.annotations.Nullable;
+
+/** What all the parts of one query share: the schema, the clock, and the count of clauses so far. */
+final class QueryScope {
+    private static final int MAX_TEXT_LENGTH = 32_000;
+
+    private final Schema schema;
+    private final long nowMillis;
+    private boolean usedNow;
+    private int clauses;
+
+    QueryScope(Schema schema, long nowMillis) {
+        this.schema = schema;
+        this.nowMillis = nowMillis;
+    }
+
+    static JsonOptions options(JsonNode body, String type) {
+        return new JsonOptions(body, "[" + type + "] query", SluiceException::parsing);
+    }
+
+    /** For a query that is well formed but does not fit the index. */
+    static SluiceException failure(String reason) {
+        return new SluiceException(400, "query_shard_exception", "failed to create query: " + reason);
+    }
+
+    /** Text that will be analyzed, and so held token by token in memory. */
+    static String text(JsonOptions options) {
+        String text = options.requireText("query");
+        if (text.length() > MAX_TEXT_LENGTH)
+            throw options.error("has a text of more than " + MAX_TEXT_LENGTH + " characters");
+        return text;
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    long now() {
+        usedNow = true;
+        return nowMillis;
+    }
+
+    boolean usedNow() {
+        return usedNow;
+    }
+
+    /** Null if the field is unmapped, and so matches nothing. */
+    @Nullable
+    MappedField field(String name) {
+        MappedField field = schema.field(name);
+        if (field == null && Schema.isReserved(name)) throw failure("queries on [" + name + "] are not supported");
+        return field;
+    }
+
+    Analyzer analyzer(String name) {
+        return schema.rules().analyzers().requireAnalyzer(name, QueryScope::failure);
+    }
+
+    /** Called before each leaf is built, so that an oversized query is refused before it takes time or memory. */
+    void countClause() {
+        if (++clauses > IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
+    }
+}

@@ -1,0 +1,131 @@
+package io.sluice.query;
+
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedTerms;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches text against fields, for every query type that analyzes its text.
+ *
+ * @param analyzer replaces each field's own
+ * @param lenient whether a field that the text does not fit matches nothing, instead of failing the query
+ * @param synonymPhrases whether a synonym of several words must match as a phrase
+ * @param maxExpansions how many terms the last word of a phrase prefix may stand for
+ */
+record TextMatcher(
+        QueryScope scope,
+        @Nullable Analyzer analyzer,
+        Occur operator,
+        boolean lenient,
+        boolean synonymPhrases,
+        @Nullable Fuzziness fuzziness,
+        int maxExpansions) {
+    private enum Operator {
+        OR,
+        AND
+    }
+
+    /** What becomes of one field's query, which is null if the text has no terms. Null leaves the field out. */
+    interface Finisher {
+        @Nullable
+        Query finish(@Nullable Query query);
+    }
+
+    static TextMatcher read(
+            QueryScope scope,
+            JsonOptions options,
+            String operatorOption,
+            boolean lenientByDefault,
+            @Nullable Fuzziness fuzziness,
+            int maxExpansions) {
+        String analyzer = options.text("analyzer");
+        return new TextMatcher(
+                scope,
+                analyzer == null ? null : scope.analyzer(analyzer),
+                options.choice(operatorOption, Operator.OR) == Operator.AND ? Occur.MUST : Occur.SHOULD,
+                options.flag("lenient", lenientByDefault),
+                options.flag("auto_generate_synonyms_phrase_query", true),
+                fuzziness,
+                maxExpansions);
+    }
+
+    /** One query for each field, or across fields, one for each group of fields that share an analyzer. */
+    List<Query> match(MatchType type, FieldWeights fields, String text, int slop, float tieBreaker, Finisher finisher) {
+        Map<Object, Map<MappedField, Float>> groups = new LinkedHashMap<>();
+        fields.boosts()
+                .forEach((field, boost) -> groups.computeIfAbsent(
+                                type == MatchType.CROSS_FIELDS ? analyzer(field, false) : field,
+                                _ -> new LinkedHashMap<>())
+                        .put(field, boost));
+        List<Query> queries = new ArrayList<>();
+        for (Map<MappedField, Float> group : groups.values()) {
+            MappedField first = group.keySet().iterator().next();
+            var builder = new FieldQueryBuilder(this, first, analyzer(first, type.isPhrase()), group, tieBreaker);
+            Query query = finisher.finish(leniently(() -> builder.build(type, text, slop)));
+            if (query != null)
+                queries.add(group.size() == 1 ? Queries.boost(query, group.getOrDefault(first, 1f)) : query);
+        }
+        return queries;
+    }
+
+    /** For the query strings: null if the text has no terms in any field, so that it adds no clause. */
+    @Nullable
+    Query matchIfAnyTerms(MatchType type, FieldWeights fields, String text, int slop, float tieBreaker) {
+        List<Query> queries = match(type, fields, text, slop, tieBreaker, query -> query);
+        return queries.isEmpty() && !fields.boosts().isEmpty() ? null : Queries.best(queries, tieBreaker);
+    }
+
+    /** The best of a query that is not analyzed, such as a prefix, over the fields. */
+    Query each(FieldWeights fields, float tieBreaker, Function<MappedField, Query> builder) {
+        List<Query> queries = new ArrayList<>();
+        fields.boosts().forEach((field, boost) -> queries.add(Queries.boost(leaf(() -> builder.apply(field)), boost)));
+        return Queries.best(queries, tieBreaker);
+    }
+
+    /** If analyzed, the text may become several words, of which the last is the prefix. */
+    Query prefix(FieldWeights fields, float tieBreaker, String text, boolean analyzed) {
+        return each(fields, tieBreaker, field -> {
+            if (!analyzed || !field.type().equals("text")) return Patterns.prefix(field, normalize(field, text));
+            var builder = new FieldQueryBuilder(this, field, analyzer(field, false), Map.of(field, 1f), 0);
+            return Objects.requireNonNullElse(builder.buildWildcard(text), MatchNoDocsQuery.INSTANCE);
+        });
+    }
+
+    /** Part of a word with its case and accents changed as the field's analyzer would. */
+    String normalize(MappedField field, String text) {
+        return analyzer(field, false).normalize(field.name(), text).utf8ToString();
+    }
+
+    Query leaf(Supplier<Query> builder) {
+        scope.countClause();
+        return Objects.requireNonNull(leniently(builder));
+    }
+
+    private @Nullable Query leniently(Supplier<? extends @Nullable Query> builder) {
+        try {
+            return builder.get();
+        } catch (IllegalArgumentException e) {
+            if (lenient) return MatchNoDocsQuery.INSTANCE;
+            throw e;
+        }
+    }
+
+    private Analyzer analyzer(MappedField field, boolean phrase) {
+        if (analyzer != null) return analyzer;
+        Analyzer own = field instanceof MappedTerms terms ? terms.searchAnalyzer(phrase) : null;
+        return own != null ? own : Analyzers.KEYWORD;
+    }
+}

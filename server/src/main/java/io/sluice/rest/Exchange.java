@@ -1,0 +1,281 @@
+package io.sluice.rest;
+
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.metrics.RequestMetrics;
+import io.sluice.security.Authenticator;
+import io.sluice.security.Role;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, from its headers to its answer: authenticate, route, check, read the body, run the handler. Its state
+ * belongs to the connection's event loop, except that the body passes to a worker while that decodes it.
+ */
+final class Exchange {
+    private static final String OPAQUE_ID = "X-Opaque-Id";
+    private static final long STALL_MILLIS = 30_000;
+    private static final byte[] NO_BODY = new byte[0];
+
+    /** Made once, since in an overload most of a node's answers are this. */
+    private static final RestResponse TOO_BUSY = Presentation.PLAIN.render(
+            SluiceException.rejected("too busy: this node has more searches than it can take"));
+
+    /** What all exchanges of one server share. With no authenticator, everybody is an admin. */
+    record Services(
+            Router router,
+            @Nullable Authenticator authenticator,
+            BodyBudget budget,
+            Executor workers,
+            RequestMetrics metrics) {}
+
+    private enum Stage {
+        READING,
+        RUNNING,
+        ANSWERED
+    }
+
+    private final Services services;
+    private final Context context;
+    private final LoopBacklog backlog;
+    private final HttpServerRequest http;
+    private final long startNanos = System.nanoTime();
+    private Stage stage = Stage.READING;
+    private String routeName = "none";
+    private Presentation presentation = Presentation.PLAIN;
+    private @Nullable RequestBody body;
+    private boolean awaitsContinue;
+    private long declaredBytes;
+    private long stallTimer = -1;
+    private volatile boolean clientLeft;
+    private volatile @Nullable CompletableFuture<?> cancellable;
+
+    Exchange(Services services, Context context, LoopBacklog backlog, HttpServerRequest http) {
+        this.backlog = backlog;
+        this.services = services;
+        this.context = context;
+        this.http = http;
+    }
+
+    void start() {
+        awaitsContinue = "100-continue".equalsIgnoreCase(http.getHeader(HttpHeaders.EXPECT));
+        http.response().closeHandler(_ -> onClientLeft());
+        Authenticator authenticator = services.authenticator();
+        if (authenticator == null) {
+            admit(Role.ADMIN);
+            return;
+        }
+        CompletableFuture<Role> role = authenticator.roleOf(http.getHeader(HttpHeaders.AUTHORIZATION));
+        if (role.state() == Future.State.SUCCESS) {
+            admit(role.join());
+            return;
+        }
+        http.pause();
+        role.whenComplete((known, failure) -> context.runOnContext(_ -> {
+            if (failure == null) admit(known);
+            else refuse(failure);
+            http.resume();
+        }));
+    }
+
+    private void admit(Role role) {
+        if (stage != Stage.READING) return;
+        try {
+            RestRequest head = new RestRequest(http.method().name(), Uris.parameters(http.query()), NO_BODY);
+            presentation = Presentation.of(head);
+            Router.Found found = route(head.method());
+            Route route = found.route();
+            routeName = route.name();
+            if (!role.includes(route.role())) {
+                throw new SluiceException(
+                        403,
+                        "security_exception",
+                        "[" + route.name() + "] needs the " + route.role() + " role, and this user has the " + role
+                                + " role");
+            }
+            if (route.hasRoom() != null && !(backlog.admits() && route.hasRoom().getAsBoolean())) {
+                answer(TOO_BUSY);
+                return;
+            }
+            checkParameters(route, head);
+            head.params().putAll(found.variables());
+            readBody(route, head);
+        } catch (RuntimeException e) {
+            refuse(e);
+        }
+    }
+
+    private Router.Found route(String method) {
+        return switch (services.router().find(method, Uris.segments(Objects.toString(http.path(), "")))) {
+            case Router.Found found -> found;
+            case Router.Missing(SortedSet<String> allowed) -> {
+                String what = " for uri [" + http.path() + "] and method [" + method + "]";
+                if (allowed.isEmpty()) throw SluiceException.illegalArgument("no handler found" + what);
+                http.response().putHeader(HttpHeaders.ALLOW, String.join(",", allowed));
+                throw new SluiceException(
+                        405, "illegal_argument_exception", "Incorrect HTTP method" + what + ", allowed: " + allowed);
+            }
+        };
+    }
+
+    private void checkParameters(Route route, RestRequest head) {
+        for (String name : head.params().keySet()) {
+            boolean carriesBody = route.takesBody() && (name.equals("source") || name.equals("source_content_type"));
+            if (!route.params().contains(name) && !Presentation.PARAMS.contains(name) && !carriesBody) {
+                throw SluiceException.illegalArgument(
+                        "request [" + http.path() + "] contains unrecognized parameter: [" + name + "]");
+            }
+        }
+        if (route.params().contains("format")) {
+            if ("application/json".equals(http.getHeader(HttpHeaders.ACCEPT)))
+                head.params().putIfAbsent("format", "json");
+        } else if (!head.param("format", "json").equals("json")) {
+            throw SluiceException.illegalArgument("format [" + head.param("format") + "] is not supported. Use json.");
+        }
+    }
+
+    private void readBody(Route route, RestRequest head) {
+        BodyBudget.Claim claim = services.budget().claim(route.role() == Role.WRITE);
+        String length = http.getHeader(HttpHeaders.CONTENT_LENGTH);
+        declaredBytes = length == null ? -1 : Long.parseLong(length);
+        if (declaredBytes > BodyBudget.SMALL_BYTES) claim.checkRoom(declaredBytes);
+        RequestBody incoming = new RequestBody(claim, http.getHeader(HttpHeaders.CONTENT_ENCODING));
+        body = incoming;
+        http.handler(chunk -> onChunk(route, incoming, chunk));
+        http.endHandler(_ -> onEnd(route, head, incoming));
+        if (awaitsContinue) http.response().writeContinue();
+        awaitsContinue = false;
+    }
+
+    private void onChunk(Route route, RequestBody incoming, Buffer chunk) {
+        if (stage != Stage.READING || chunk.length() == 0) return;
+        try {
+            if (incoming.size() == 0 && route.takesBody())
+                RequestBody.checkType(http.getHeader(HttpHeaders.CONTENT_TYPE));
+            incoming.append(chunk);
+            if (stallTimer < 0 && incoming.size() != declaredBytes) watchForStall(incoming);
+        } catch (SluiceException e) {
+            refuse(e);
+        }
+    }
+
+    /** A client that stops halfway through a body would otherwise hold its share of the budget for ever. */
+    private void watchForStall(RequestBody incoming) {
+        int sizeBefore = incoming.size();
+        stallTimer = context.owner().setTimer(STALL_MILLIS, _ -> {
+            if (incoming.size() - sizeBefore > BodyBudget.SMALL_BYTES) watchForStall(incoming);
+            else
+                refuse(new SluiceException(
+                        408, "timeout_exception", "the request body stalled for " + STALL_MILLIS + " ms"));
+        });
+    }
+
+    private void onEnd(Route route, RestRequest head, RequestBody incoming) {
+        if (stage != Stage.READING) return;
+        leaveReading(Stage.RUNNING);
+        try {
+            if (incoming.needsWorker()) services.workers().execute(() -> run(route, head, incoming));
+            else run(route, head, incoming);
+        } catch (RejectedExecutionException e) {
+            refuse(e);
+        }
+    }
+
+    private void run(Route route, RestRequest head, RequestBody incoming) {
+        CompletableFuture<RestResponse> outcome;
+        try {
+            outcome = route.handler().handle(withBody(route, head, incoming.decode()));
+        } catch (RuntimeException | StackOverflowError e) {
+            outcome = CompletableFuture.failedFuture(e);
+        }
+        await(route, outcome);
+    }
+
+    private void await(Route route, CompletableFuture<RestResponse> outcome) {
+        outcome.thenApply(response -> presentation.render(route, response))
+                .whenComplete((response, failure) -> context.runOnContext(_ -> {
+                    if (failure == null) deliver(route, response);
+                    else refuse(failure);
+                }));
+        if (route.role() != Role.READ) return;
+        cancellable = outcome;
+        if (clientLeft) outcome.cancel(false);
+    }
+
+    private RestRequest withBody(Route route, RestRequest head, byte[] bytes) {
+        if (bytes.length > 0 && !route.takesBody()) {
+            throw SluiceException.illegalArgument(
+                    "request [" + head.method() + " " + http.path() + "] does not support having a body");
+        }
+        String source = head.param("source");
+        if (source == null) return new RestRequest(head.method(), head.params(), bytes);
+        if (bytes.length > 0 || route.role() != Role.READ) {
+            throw SluiceException.illegalArgument(
+                    "parameter [source] is only for a request that reads and has no body");
+        }
+        RequestBody.checkType(head.required("source_content_type"));
+        return new RestRequest(head.method(), head.params(), source.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void onClientLeft() {
+        clientLeft = true;
+        CompletableFuture<?> running = cancellable;
+        if (running != null) running.cancel(false);
+        if (stage == Stage.READING) refuse(new CancellationException());
+    }
+
+    private void deliver(Route route, RestResponse response) {
+        CompletableFuture<RestResponse> replacement;
+        try {
+            replacement = response.lastCheck().replacement();
+        } catch (RuntimeException e) {
+            replacement = CompletableFuture.failedFuture(e);
+        }
+        if (replacement == null) answer(response);
+        else await(route, replacement);
+    }
+
+    private void refuse(Throwable failure) {
+        boolean abandoned = clientLeft && Failures.unwrap(failure) instanceof CancellationException;
+        answer(abandoned ? RestResponse.empty(499) : presentation.render(Errors.explain(failure)));
+    }
+
+    /** The rest of a refused body is read and dropped, since closing on a client that is still sending loses the answer. */
+    private void answer(RestResponse answer) {
+        if (stage == Stage.ANSWERED) return;
+        leaveReading(Stage.ANSWERED);
+        if (body != null) body.release();
+        services.metrics().record(routeName, answer.status(), System.nanoTime() - startNanos);
+        if (clientLeft) return;
+        HttpServerResponse response = http.response().setStatusCode(answer.status());
+        response.putHeader(HttpHeaders.CONTENT_TYPE, answer.contentType());
+        String opaqueId = http.getHeader(OPAQUE_ID);
+        if (opaqueId != null) response.putHeader(OPAQUE_ID, opaqueId);
+        if (answer.status() == 401) response.putHeader("WWW-Authenticate", "Basic realm=\"Sluice\", charset=\"UTF-8\"");
+        if (http.method().name().equals("HEAD"))
+            response.putHeader(HttpHeaders.CONTENT_LENGTH, String.valueOf(answer.body().length));
+        if (awaitsContinue) {
+            // The client may or may not send its body now, so what comes next on this connection is anybody's guess.
+            response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
+                    .endHandler(_ -> http.connection().close());
+        }
+        response.end(Buffer.buffer(answer.body()));
+    }
+
+    private void leaveReading(Stage next) {
+        stage = next;
+        if (stallTimer >= 0) context.owner().cancelTimer(stallTimer);
+    }
+}

@@ -1,0 +1,188 @@
+package io.sluice.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.source.Wildcards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Names, aliases, wildcards and {@code -exclusions}, with the options that say what may be missing.
+ *
+ * @param parts none for every index
+ * @param expandOpen whether wildcards match open indices
+ * @param expandClosed whether they match closed ones
+ */
+public record IndexExpression(
+        List<String> parts,
+        boolean ignoreUnavailable,
+        boolean allowNoIndices,
+        boolean expandOpen,
+        boolean expandClosed) {
+    /** Declare these on a route that uses {@link #of(RestRequest)}. */
+    public static final List<String> PARAMS = List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+
+    public static final IndexExpression EVERYTHING = lenient(List.of());
+
+    public IndexExpression {
+        parts = parts.isEmpty() || parts.equals(List.of("_all")) ? List.of("*") : List.copyOf(parts);
+    }
+
+    public static IndexExpression of(List<String> parts) {
+        return new IndexExpression(parts, false, true, true, false);
+    }
+
+    /** One in which each part must match something. */
+    public static IndexExpression strict(List<String> parts) {
+        return new IndexExpression(parts, false, false, true, false);
+    }
+
+    /** One that takes whatever exists, open or closed. */
+    public static IndexExpression lenient(List<String> parts) {
+        return new IndexExpression(parts, true, true, true, true);
+    }
+
+    public IndexExpression andClosed() {
+        return new IndexExpression(parts, ignoreUnavailable, allowNoIndices, expandOpen, true);
+    }
+
+    /** From the {@code index} variable and {@link #PARAMS}. */
+    public static IndexExpression of(RestRequest request) {
+        return of(request.list("index")).withOptions(request);
+    }
+
+    /** As {@link #of(RestRequest)}, but wildcards match closed indices too unless the request says otherwise. */
+    public static IndexExpression openOrClosed(RestRequest request) {
+        return of(request.list("index")).andClosed().withOptions(request);
+    }
+
+    /** From the {@code index} variable alone. A path such as {@code /,} names no index, and must not be taken to mean them all. */
+    public static IndexExpression explicit(RestRequest request) {
+        if (request.list("index").isEmpty()) throw SluiceException.invalid("index is missing");
+        return of(request.list("index"));
+    }
+
+    /** With each option that the request gives in place of this one's. */
+    public IndexExpression withOptions(RestRequest request) {
+        return new IndexExpression(
+                parts,
+                request.flag("ignore_unavailable", ignoreUnavailable),
+                request.flag("allow_no_indices", allowNoIndices),
+                expands(request, "open", expandOpen),
+                expands(request, "closed", expandClosed));
+    }
+
+    /** No index is hidden, so {@code hidden} adds nothing. */
+    private static boolean expands(RestRequest request, String wanted, boolean fallback) {
+        List<String> states = request.list("expand_wildcards");
+        for (String state : states) {
+            if (!List.of("open", "closed", "hidden", "none", "all").contains(state)) {
+                throw SluiceException.illegalArgument("No valid expand wildcard value [" + state + "]");
+            }
+        }
+        return states.isEmpty() ? fallback : states.contains(wanted) || states.contains("all");
+    }
+
+    /** As {@link #targets}, to read or write documents, which a closed index refuses. */
+    List<IndexTarget> openTargets(Catalog catalog) {
+        List<IndexTarget> targets = targets(catalog);
+        if (ignoreUnavailable)
+            return targets.stream().filter(target -> !target.index().closed()).toList();
+        targets.forEach(IndexTarget::requireOpen);
+        return targets;
+    }
+
+    /** The indices, in name order. Throws {@code index_not_found} for what is missing and may not be. */
+    public List<IndexTarget> targets(Catalog catalog) {
+        return targets(catalog, true);
+    }
+
+    private List<IndexTarget> targets(Catalog catalog, boolean throughAliases) {
+        List<Way> taken = new ArrayList<>();
+        boolean wildcardSeen = false;
+        for (String part : parts) {
+            if (part.startsWith("_")) {
+                throw new SluiceException(
+                        400,
+                        "invalid_index_name_exception",
+                        "Invalid index name [" + part + "], must not start with '_'.");
+            }
+            boolean excludes = wildcardSeen && part.startsWith("-");
+            String name = excludes ? part.substring(1) : part;
+            boolean wildcard = Wildcards.isPattern(name);
+            wildcardSeen |= wildcard;
+            List<Way> matches = ways(catalog, name);
+            if (wildcard) {
+                matches = matches.stream()
+                        .filter(match -> match.index().closed() ? expandClosed : expandOpen)
+                        .toList();
+            }
+            if (!throughAliases && matches.stream().anyMatch(Way::isAlias)) {
+                if (!wildcard && !ignoreUnavailable) {
+                    throw SluiceException.illegalArgument("The provided expression [" + name
+                            + "] matches an alias, specify the corresponding concrete indices instead.");
+                }
+                matches = matches.stream().filter(match -> !match.isAlias()).toList();
+            }
+            if (matches.isEmpty() && !excludes && !(wildcard ? allowNoIndices : ignoreUnavailable)) {
+                throw SluiceException.indexNotFound(name);
+            }
+            if (excludes) exclude(matches, wildcard, taken);
+            else taken.addAll(matches);
+        }
+        SortedMap<String, IndexTarget> found = new TreeMap<>();
+        for (Way way : taken) found.merge(way.index().name(), way.target(), IndexTarget::union);
+        if (found.isEmpty() && !allowNoIndices) throw SluiceException.indexNotFound(String.join(",", parts));
+        return List.copyOf(found.values());
+    }
+
+    /** As in OpenSearch, an alias's own name takes away only that alias, and its indices may still be reached in other ways. */
+    private static void exclude(List<Way> matches, boolean wildcard, List<Way> taken) {
+        Set<String> names = matches.stream()
+                .map(match -> wildcard ? match.index().name() : match.name())
+                .collect(Collectors.toSet());
+        taken.removeIf(
+                way -> names.contains(way.name()) || names.contains(way.index().name()));
+    }
+
+    public List<IndexMetadata> indices(Catalog catalog) {
+        return targets(catalog).stream().map(IndexTarget::index).toList();
+    }
+
+    /** As {@link #indices}, for changes that an alias must not be able to pass on to its indices, such as deletion. */
+    public List<IndexMetadata> concreteIndices(Catalog catalog) {
+        return targets(catalog, false).stream().map(IndexTarget::index).toList();
+    }
+
+    /** An index as its own name, or one alias, reaches it. */
+    record Way(String name, IndexMetadata index) {
+        boolean isAlias() {
+            return !name.equals(index.name());
+        }
+
+        IndexTarget target() {
+            return new IndexTarget(index, isAlias() ? List.of(index.aliases().get(name)) : List.of());
+        }
+    }
+
+    /** Each way in which the name or pattern reaches an index. */
+    static List<Way> ways(Catalog catalog, String pattern) {
+        IndexMetadata named = catalog.indices().get(pattern);
+        if (named != null) return List.of(new Way(pattern, named));
+        List<Way> matches = new ArrayList<>();
+        for (IndexMetadata index : catalog.indices().values()) {
+            if (Wildcards.matches(pattern, index.name())) matches.add(new Way(index.name(), index));
+            for (Map.Entry<String, JsonNode> alias : index.aliases().properties()) {
+                if (Wildcards.matches(pattern, alias.getKey())) matches.add(new Way(alias.getKey(), index));
+            }
+        }
+        return matches;
+    }
+}

@@ -1,0 +1,110 @@
+package io.sluice.rest;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.source.Wildcards;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Finds indices in this node's cached catalog. The futures are normally complete already. Before it says that an index
+ * is missing it reads the catalog again, since another node may just have created it.
+ */
+public final class IndexResolver {
+
+    private static final long REFRESH_TIMEOUT_MILLIS = 5_000;
+
+    private final CatalogService catalogs;
+
+    public IndexResolver(CatalogService catalogs) {
+        this.catalogs = catalogs;
+    }
+
+    public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression) {
+        return resolve(expression, Duration.ZERO);
+    }
+
+    /** For a search that has asked for an older view, and so accepts a catalog as old as that. */
+    public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression, Duration maxStaleness) {
+        return lookUp(expression::openTargets, Math.max(CatalogService.MAX_AGE_MILLIS, maxStaleness.toMillis()));
+    }
+
+    /** The one index that a name or alias stands for, to get a document from. */
+    public CompletableFuture<IndexTarget> single(String name) {
+        return lookUp(catalog -> single(catalog, name).requireOpen());
+    }
+
+    /** The index that takes writes sent to a name or alias. {@link IndexCreator} also creates a missing one. */
+    public CompletableFuture<IndexTarget> forWrite(String name) {
+        return lookUp(catalog -> forWrite(catalog, name).requireOpen().requireWritable());
+    }
+
+    /** Asks the cached catalog, and the latest one if the answer is a 404. */
+    public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question) {
+        return lookUp(question, CatalogService.MAX_AGE_MILLIS);
+    }
+
+    private <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, long maxAgeMillis) {
+        boolean mayMissChanges = maxAgeMillis > CatalogService.MAX_AGE_MILLIS;
+        if ((mayMissChanges || catalogs.hearsOfChanges())
+                && catalogs.freshness().ageMillis() <= maxAgeMillis) {
+            try {
+                return CompletableFuture.completedFuture(question.apply(catalogs.current()));
+            } catch (SluiceException e) {
+                if (e.status() != 404) return CompletableFuture.failedFuture(e);
+            }
+        }
+        return latest().thenApply(question);
+    }
+
+    /** The catalog that this node has, however old. */
+    public Catalog cached() {
+        return catalogs.current();
+    }
+
+    /** The catalog as it is now, or a 503. */
+    public CompletableFuture<Catalog> latest() {
+        // The read is shared, so the timeout goes on a copy.
+        return catalogs.refresh()
+                .copy()
+                .orTimeout(REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    throw new SluiceException(
+                            503,
+                            "cluster_block_exception",
+                            "this node cannot read the catalog of indices from the blob store, and nothing was done: "
+                                    + Failures.unwrap(failure));
+                });
+    }
+
+    private static IndexTarget single(Catalog catalog, String name) {
+        List<IndexTarget> targets = named(catalog, name);
+        if (targets.size() == 1) return targets.getFirst();
+        throw SluiceException.illegalArgument("alias [" + name + "] has more than one index associated with it "
+                + targets.stream().map(target -> target.index().name()).toList() + ", can't execute a single index op");
+    }
+
+    public static IndexTarget forWrite(Catalog catalog, String name) {
+        List<IndexTarget> targets = named(catalog, name);
+        for (IndexTarget target : targets) {
+            if (target.aliases().isEmpty()
+                    || target.aliases().getFirst().path("is_write_index").asBoolean(targets.size() == 1)) {
+                return target;
+            }
+        }
+        throw SluiceException.illegalArgument("no write index is defined for alias [" + name
+                + "]. The write index may be explicitly disabled using is_write_index=false or the alias points to"
+                + " multiple indices without one being designated as a write index");
+    }
+
+    private static List<IndexTarget> named(Catalog catalog, String name) {
+        List<IndexExpression.Way> ways = Wildcards.isPattern(name) ? List.of() : IndexExpression.ways(catalog, name);
+        if (ways.isEmpty()) throw SluiceException.indexNotFound(name);
+        return ways.stream().map(IndexExpression.Way::target).toList();
+    }
+}

@@ -1,0 +1,88 @@
+package io.sluice.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index as a request reached it.
+ *
+ * @param aliases the options of each alias that led here; none if the index was named itself
+ */
+public record IndexTarget(IndexMetadata index, List<JsonNode> aliases) {
+
+    /** The routing for one document: the alias's if it has one, else the request's. */
+    public @Nullable String documentRouting(@Nullable String requested) {
+        String fixed = aliases.isEmpty()
+                ? null
+                : aliases.getFirst().path("index_routing").textValue();
+        if (fixed == null) return requested;
+        if (requested != null && !requested.equals(fixed)) {
+            throw SluiceException.illegalArgument("the alias has index routing associated with it [" + fixed
+                    + "], and was provided with routing value [" + requested + "], rejecting operation");
+        }
+        return fixed;
+    }
+
+    /** The routing values for a search, given the request's. None means every shard. */
+    public List<String> searchRouting(List<String> requested) {
+        Set<String> allowed = new TreeSet<>();
+        for (JsonNode alias : aliases) {
+            String values = alias.path("search_routing").textValue();
+            if (values == null) return requested;
+            allowed.addAll(List.of(values.split(",", -1)));
+        }
+        if (allowed.isEmpty()) return requested;
+        if (requested.isEmpty()) return List.copyOf(allowed);
+        List<String> both = requested.stream().filter(allowed::contains).toList();
+        if (both.isEmpty()) {
+            throw SluiceException.illegalArgument(
+                    "routing " + requested + " is outside the alias's search routing " + allowed);
+        }
+        return both;
+    }
+
+    /** A query that every hit and every aggregated document must also match, or null. */
+    public @Nullable JsonNode filter() {
+        if (aliases.isEmpty() || !aliases.stream().allMatch(alias -> alias.has("filter"))) return null;
+        ObjectNode query = Json.object();
+        ArrayNode any = query.putObject("bool").putArray("should");
+        aliases.forEach(alias -> any.add(alias.get("filter")));
+        return query;
+    }
+
+    IndexTarget requireOpen() {
+        if (index.closed())
+            throw new SluiceException(400, "index_closed_exception", "index [" + index.name() + "] is closed");
+        return this;
+    }
+
+    /** Throws a 403 if a setting blocks writes. */
+    public IndexTarget requireWritable() {
+        for (String block : List.of("write", "read_only")) {
+            if (index.settings().path("blocks").path(block).asBoolean()) {
+                throw new SluiceException(
+                        403,
+                        "cluster_block_exception",
+                        "index [" + index.name() + "] is blocked by its setting [index.blocks." + block + "]");
+            }
+        }
+        return this;
+    }
+
+    /** The index as reached both ways, which shows whatever either shows. */
+    IndexTarget union(IndexTarget other) {
+        if (aliases.isEmpty()) return this;
+        if (other.aliases.isEmpty()) return other;
+        return new IndexTarget(
+                index, Stream.concat(aliases.stream(), other.aliases.stream()).toList());
+    }
+}

@@ -1,0 +1,84 @@
+package io.sluice.rest;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The parameters that every endpoint takes, which change how an answer looks. */
+record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath) {
+    static final Presentation PLAIN = new Presentation(false, false, List.of());
+    static final Set<String> PARAMS = Set.of("pretty", "human", "error_trace", "filter_path", "format");
+
+    /** Keeps every digit of a document's numbers, and has room for a deepest document inside an answer. */
+    private static final ObjectMapper EXACT = JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build();
+
+    static Presentation of(RestRequest request) {
+        request.flag("human", false);
+        return new Presentation(
+                request.flag("pretty", false), request.flag("error_trace", false), request.list("filter_path"));
+    }
+
+    RestResponse render(Route route, RestResponse response) {
+        // Any other answer may be a document, whose own fields can have the names of an error's.
+        boolean itemTraces = errorTrace && route.failsByItem();
+        boolean json = response.contentType().equals(RestResponse.JSON) && response.body().length > 0;
+        if (!json || (!pretty && !itemTraces && filterPath.isEmpty())) return response;
+        try {
+            JsonNode tree = EXACT.readTree(response.body());
+            if (itemTraces) addItemTraces(tree);
+            return write(response.status(), new FilterPath(filterPath).apply(tree))
+                    .withLastCheck(response.lastCheck());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** An error is never filtered: a client that asked only for hits must still learn why there are none. */
+    RestResponse render(SluiceException failure) {
+        ObjectNode body = Errors.body(failure);
+        if (errorTrace) addTrace(body.path("error"));
+        return write(failure.status(), body);
+    }
+
+    /** The items of {@code _mget}, {@code _msearch} and {@code _bulk} fail one by one. */
+    private static void addItemTraces(JsonNode answer) {
+        Stream.of(
+                        answer.path("docs").valueStream(),
+                        answer.path("responses").valueStream(),
+                        answer.path("items").valueStream().flatMap(JsonNode::valueStream))
+                .flatMap(items -> items)
+                .forEach(item -> addTrace(item.path("error")));
+    }
+
+    /** An answer has no stack, and a bug's goes to the log, so a trace is only its first line. */
+    private static void addTrace(JsonNode node) {
+        if (!(node instanceof ObjectNode error)) return;
+        error.path("root_cause").forEach(Presentation::addTrace);
+        String place = error.has("index") ? "[" + error.get("index").asText() + "]" : "";
+        if (error.has("shard")) place = "[" + place + "[" + error.get("shard").asText() + "]]";
+        String name = Stream.of(error.path("type").asText().split("_", -1))
+                .map(word -> Character.toUpperCase(word.charAt(0)) + word.substring(1))
+                .collect(Collectors.joining());
+        error.put(
+                "stack_trace", (place + " " + name + "[" + error.path("reason").asText() + "]").strip());
+    }
+
+    private RestResponse write(int status, JsonNode tree) {
+        if (!pretty) return RestResponse.json(status, tree);
+        return RestResponse.json(status, (tree.toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,105 @@
+package io.sluice.rest;
+
+import io.sluice.error.SluiceException;
+import io.vertx.core.buffer.Buffer;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one request's body within the node's budget, and decodes it. One thread at a time may use it. */
+final class RequestBody {
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    private static final int BLOCK_BYTES = 16 << 10;
+    private static final Pattern JSON_TYPE = Pattern.compile(
+            "application/(vnd\\.(opensearch|elasticsearch)\\+)?(json|x-ndjson)\\s*(;.*)?", Pattern.CASE_INSENSITIVE);
+
+    private final BodyBudget.Claim claim;
+    private final boolean gzipped;
+    private final List<Buffer> blocks = new ArrayList<>(2);
+    private int size;
+
+    RequestBody(BodyBudget.Claim claim, @Nullable String encoding) {
+        this.claim = claim;
+        gzipped = "gzip".equalsIgnoreCase(encoding);
+        if (encoding != null && !gzipped && !encoding.equalsIgnoreCase("identity")) {
+            throw new SluiceException(
+                    415,
+                    "illegal_argument_exception",
+                    "Content-Encoding [" + encoding + "] is not supported. Use gzip.");
+        }
+    }
+
+    /** Refusing the types that a form can send also keeps other sites' pages from posting through a user's browser. */
+    static void checkType(@Nullable String type) {
+        if ("application/json".equals(type)
+                || (type != null && JSON_TYPE.matcher(type).matches())) return;
+        throw new SluiceException(
+                406,
+                "illegal_argument_exception",
+                "Content-Type header " + (type == null ? "is missing" : "[" + type + "] is not supported")
+                        + ". Use application/json or application/x-ndjson.");
+    }
+
+    void append(Buffer chunk) {
+        claim.growTo((long) size + chunk.length());
+        size += chunk.length();
+        // A body sent a byte at a time must not cost an object for each byte.
+        if (!blocks.isEmpty() && blocks.getLast().length() < 1024)
+            blocks.getLast().appendBuffer(chunk);
+        else blocks.add(chunk);
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Whether decoding and parsing it would keep an event loop for too long. */
+    boolean needsWorker() {
+        return size > (gzipped ? 0 : BodyBudget.SMALL_BYTES);
+    }
+
+    byte[] decode() {
+        byte[] bytes = drain();
+        if (gzipped && bytes.length > 0) bytes = inflate(bytes);
+        int mark = BYTE_ORDER_MARK.length;
+        boolean marked = bytes.length >= mark && Arrays.equals(bytes, 0, mark, BYTE_ORDER_MARK, 0, mark);
+        return marked ? Arrays.copyOfRange(bytes, mark, bytes.length) : bytes;
+    }
+
+    void release() {
+        blocks.clear();
+        claim.release();
+    }
+
+    private byte[] inflate(byte[] compressed) {
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+            for (byte[] block = in.readNBytes(BLOCK_BYTES); block.length > 0; block = in.readNBytes(BLOCK_BYTES)) {
+                append(Buffer.buffer(block));
+            }
+        } catch (EOFException e) {
+            throw SluiceException.illegalArgument("the request body is not valid gzip: its end is missing");
+        } catch (IOException e) {
+            throw SluiceException.illegalArgument("the request body is not valid gzip: " + e.getMessage());
+        }
+        return drain();
+    }
+
+    private byte[] drain() {
+        byte[] bytes = new byte[size];
+        int position = 0;
+        for (Buffer block : blocks) {
+            block.getBytes(bytes, position);
+            position += block.length();
+        }
+        blocks.clear();
+        size = 0;
+        return bytes;
+    }
+}

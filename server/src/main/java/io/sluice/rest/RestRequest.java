@@ -1,0 +1,144 @@
+package io.sluice.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.id.Token;
+import io.sluice.json.Json;
+import io.sluice.source.SourceFilter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request as a handler sees it. A parameter of the wrong type is a 400 that names it.
+ *
+ * @param params the path's variables and the query's parameters, decoded
+ * @param body decompressed and without a byte order mark; empty if there is none
+ */
+public record RestRequest(String method, Map<String, String> params, byte[] body) {
+
+    public boolean has(String name) {
+        return params.containsKey(name);
+    }
+
+    public @Nullable String param(String name) {
+        return params.get(name);
+    }
+
+    public String param(String name, String fallback) {
+        return params.getOrDefault(name, fallback);
+    }
+
+    /** A parameter that must be there, such as a variable of the path. */
+    public String required(String name) {
+        String value = params.get(name);
+        if (value == null) throw SluiceException.illegalArgument("parameter [" + name + "] is required");
+        return value;
+    }
+
+    /** A parameter with no value is true. */
+    public boolean flag(String name, boolean fallback) {
+        String value = params.get(name);
+        return value == null ? fallback : parseFlag(name, value.isEmpty() ? "true" : value);
+    }
+
+    /** Also for a flag in a body. The name is for the error. */
+    public static boolean parseFlag(String name, String value) {
+        return switch (value) {
+            case "true" -> true;
+            case "false" -> false;
+            default ->
+                throw SluiceException.illegalArgument("Failed to parse value [" + value + "] of [" + name
+                        + "] as only [true] or [false] are allowed.");
+        };
+    }
+
+    /** One of the choices, of which the first is the default. */
+    public String choice(String name, List<String> choices) {
+        String value = params.getOrDefault(name, choices.getFirst());
+        if (choices.contains(value)) return value;
+        throw SluiceException.illegalArgument(
+                "parameter [" + name + "] must be one of " + choices + ", and was [" + value + "]");
+    }
+
+    public int integer(String name, int fallback) {
+        long value = number(name, fallback);
+        if (value != (int) value) throw notA("int", name, required(name));
+        return (int) value;
+    }
+
+    public long number(String name, long fallback) {
+        String value = params.get(name);
+        return value == null ? fallback : parseNumber(name, value);
+    }
+
+    /** Also for a number in a body. The name is for the error. */
+    public static long parseNumber(String name, String value) {
+        try {
+            return Long.parseLong(value);
+        } catch (NumberFormatException e) {
+            throw notA("long", name, value);
+        }
+    }
+
+    /** See {@link TimeValues#parse}. */
+    public Duration duration(String name, Duration fallback) {
+        String value = params.get(name);
+        return value == null ? fallback : TimeValues.parse(name, value);
+    }
+
+    /** The comma-separated values; none if the parameter is absent or empty. */
+    public List<String> list(String name) {
+        String value = params.get(name);
+        if (value == null) return List.of();
+        List<String> values = new ArrayList<>(2);
+        for (String part : value.split(",", -1)) {
+            if (!part.isBlank()) values.add(part.strip());
+        }
+        return values;
+    }
+
+    /** The keys in {@code routing}, which keep their spaces as they do in a write, or they would lead to another shard. */
+    public List<String> routingKeys() {
+        String value = params.get("routing");
+        if (value == null) return List.of();
+        return Arrays.stream(value.split(",", -1)).filter(key -> !key.isEmpty()).toList();
+    }
+
+    /** The token that the client presented, an empty one if it only asks for one, or null. */
+    public @Nullable Token token() {
+        String text = param("token", "false");
+        return switch (text) {
+            case "false" -> null;
+            case "true", "" -> Token.EMPTY;
+            default -> Token.parse(text);
+        };
+    }
+
+    /** Null if no parameter asks for one. */
+    public @Nullable SourceFilter sourceFilter() {
+        return SourceFilter.fromParameters(param("_source"), param("_source_includes"), param("_source_excludes"));
+    }
+
+    /** The body as an object, which is empty if there is no body. */
+    public ObjectNode json() {
+        JsonNode tree = Json.parse(body);
+        if (tree.isMissingNode()) return Json.object();
+        if (tree instanceof ObjectNode object) return object;
+        throw SluiceException.parsing("the request body must be a JSON object");
+    }
+
+    public byte[] requiredBody() {
+        if (body.length == 0) throw new SluiceException(400, "parse_exception", "request body is required");
+        return body;
+    }
+
+    private static SluiceException notA(String type, String name, String value) {
+        return SluiceException.illegalArgument(
+                "Failed to parse " + type + " parameter [" + name + "] with value [" + value + "]");
+    }
+}

@@ -1,0 +1,50 @@
+package io.sluice.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.json.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer. The server applies {@code filter_path}, {@code pretty} and gzip, and drops the body for HEAD.
+ */
+public record RestResponse(int status, String contentType, byte[] body, LastCheck lastCheck) {
+    /** Made just before the answer is written. */
+    public interface LastCheck {
+        /** What to wait for and send in the answer's place, or null if the answer still holds. */
+        @Nullable
+        CompletableFuture<RestResponse> replacement();
+    }
+
+    public static final String JSON = "application/json; charset=UTF-8";
+    public static final String TEXT = "text/plain; charset=UTF-8";
+
+    public RestResponse(int status, String contentType, byte[] body) {
+        this(status, contentType, body, () -> null);
+    }
+
+    public RestResponse withLastCheck(LastCheck check) {
+        return new RestResponse(status, contentType, body, check);
+    }
+
+    public static RestResponse ok(JsonNode tree) {
+        return json(200, tree);
+    }
+
+    public static RestResponse json(int status, JsonNode tree) {
+        return json(status, Json.toBytes(tree));
+    }
+
+    public static RestResponse json(int status, byte[] body) {
+        return new RestResponse(status, JSON, body);
+    }
+
+    public static RestResponse text(String body) {
+        return new RestResponse(200, TEXT, body.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static RestResponse empty(int status) {
+        return json(status, new byte[0]);
+    }
+}

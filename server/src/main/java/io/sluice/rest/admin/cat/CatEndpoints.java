@@ -1,0 +1,144 @@
+package io.sluice.rest.admin.cat;
+
+import io.sluice.catalog.CatalogService;
+import io.sluice.error.SluiceException;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexTarget;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.health.ClusterHealth;
+import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.health.NodeReports;
+import io.sluice.rest.admin.health.Status;
+import io.sluice.rest.admin.indices.AliasChanges;
+import io.sluice.rest.admin.indices.CatalogEditor;
+import io.sluice.security.Role;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** The {@code _cat} endpoints: each gathers rows for its table. */
+public final class CatEndpoints {
+    private final CatalogService catalogs;
+    private final HealthWatch watch;
+    private final NodeReports reports;
+
+    public CatEndpoints(CatalogService catalogs, HealthWatch watch, NodeReports reports) {
+        this.catalogs = catalogs;
+        this.watch = watch;
+        this.reports = reports;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                cat("shards", "{index}").to(this::shards),
+                cat("segment_replication", "{index}")
+                        .params(IndexExpression.PARAMS)
+                        .params("active_only", "shards")
+                        .to(this::replication),
+                cat("indices", "{index}")
+                        .params("health", "expand_wildcards", "pri")
+                        .to(this::indices),
+                cat("count", "{index}").to(this::count),
+                cat("aliases", "{name}").params("expand_wildcards").to(this::aliases),
+                cat("nodes").params("full_id").to(this::nodes),
+                cat("health")
+                        .params("ts")
+                        .to(request -> health(request)
+                                .thenApply(health -> SummaryTables.HEALTH.render(request, List.of(health)))));
+    }
+
+    private static Route.Builder cat(String name) {
+        return Route.named("cat." + name, Role.READ)
+                .on("GET", "/_cat/" + name)
+                .params(Table.PARAMS)
+                .params(CatalogEditor.READ_PARAMS);
+    }
+
+    private static Route.Builder cat(String name, String variable) {
+        return cat(name).on("GET", "/_cat/" + name + "/" + variable);
+    }
+
+    private CompletableFuture<ClusterHealth> health(RestRequest request) {
+        return watch.now(IndexExpression.openOrClosed(request));
+    }
+
+    private CompletableFuture<RestResponse> withDocs(
+            IndexExpression indices, BiFunction<ClusterHealth, NodeReports.DocCounts, RestResponse> answer) {
+        return watch.now(indices)
+                .thenCompose(health ->
+                        reports.docs(health.nodes().keySet()).thenApplyAsync(docs -> answer.apply(health, docs)));
+    }
+
+    private CompletableFuture<RestResponse> shards(RestRequest request) {
+        BiFunction<ClusterHealth, NodeReports.DocCounts, RestResponse> answer =
+                (health, docs) -> ShardTables.SHARDS.render(request, ShardTables.rows(health, docs));
+        return ShardTables.SHARDS.uses(request, ShardTables.COUNTED)
+                ? withDocs(IndexExpression.openOrClosed(request), answer)
+                : health(request).thenApply(health -> answer.apply(health, NodeReports.DocCounts.NONE));
+    }
+
+    private CompletableFuture<RestResponse> replication(RestRequest request) {
+        boolean activeOnly = request.flag("active_only", false);
+        List<String> shards = request.list("shards");
+        return health(request)
+                .thenApply(health -> ShardTables.REPLICATION.render(
+                        request,
+                        ShardTables.rows(health, NodeReports.DocCounts.NONE).stream()
+                                .filter(row ->
+                                        !row.copy().primary() && row.copy().node() != null)
+                                .filter(row -> shards.isEmpty()
+                                        || shards.contains(
+                                                String.valueOf(row.copy().shard())))
+                                .filter(row -> !activeOnly
+                                        || !Long.valueOf(0).equals(row.status(row.shard()::checkpointsBehind)))
+                                .toList()));
+    }
+
+    private CompletableFuture<RestResponse> indices(RestRequest request) {
+        Status only = request.has("health") ? Status.parse(request.required("health")) : null;
+        return withDocs(
+                IndexExpression.openOrClosed(request),
+                (health, docs) -> SummaryTables.INDICES.render(
+                        request,
+                        health.byIndex().stream()
+                                .filter(index -> only == null || index.status() == only)
+                                .map(index -> new SummaryTables.IndexRow(index, docs))
+                                .toList()));
+    }
+
+    private CompletableFuture<RestResponse> count(RestRequest request) {
+        for (IndexTarget target : IndexExpression.of(request).targets(catalogs.current())) {
+            if (target.filter() != null || !target.searchRouting(List.of()).isEmpty()) {
+                throw SluiceException.illegalArgument(
+                        "_cat/count does not support an alias with a filter or routing. Use _count.");
+            }
+        }
+        return withDocs(IndexExpression.of(request), (health, docs) -> {
+            Long count = docs.sum(health, NodeReports.Docs::live);
+            if (count == null)
+                throw new SluiceException(
+                        503,
+                        "no_shard_available_action_exception",
+                        "some shard has no copy that serves. See _cat/shards.");
+            return SummaryTables.COUNT.render(request, List.of(count));
+        });
+    }
+
+    private CompletableFuture<RestResponse> aliases(RestRequest request) {
+        List<String> patterns = request.has("name") ? request.list("name") : List.of("*");
+        List<SummaryTables.AliasRow> rows = IndexExpression.openOrClosed(request).indices(catalogs.current()).stream()
+                .flatMap(index -> AliasChanges.matching(index, patterns).stream()
+                        .map(alias -> new SummaryTables.AliasRow(
+                                alias, index.name(), index.aliases().path(alias))))
+                .toList();
+        return CompletableFuture.completedFuture(SummaryTables.ALIASES.render(request, rows));
+    }
+
+    private CompletableFuture<RestResponse> nodes(RestRequest request) {
+        return health(request)
+                .thenCompose(health -> reports.processes(health.nodes().keySet())
+                        .thenApply(processes -> NodeTable.NODES.render(request, NodeTable.rows(health, processes))));
+    }
+}

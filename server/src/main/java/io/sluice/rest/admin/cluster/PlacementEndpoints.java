@@ -1,0 +1,139 @@
+package io.sluice.rest.admin.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.health.Copy;
+import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.indices.Bodies;
+import io.sluice.rest.admin.indices.CatalogEditor;
+import io.sluice.security.Role;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Moving a copy and draining a node. Both answer once every live node has the order, and the work follows. */
+public final class PlacementEndpoints {
+    private static final String DRAIN = "/_nodes/{node}/_drain";
+
+    private final IndexResolver resolver;
+    private final ClusterView cluster;
+    private final ClusterAdmin admin;
+    private final HealthWatch health;
+
+    private record Move(ShardId shard, String from, String to) {}
+
+    public PlacementEndpoints(IndexResolver resolver, ClusterView cluster, ClusterAdmin admin, HealthWatch health) {
+        this.resolver = resolver;
+        this.cluster = cluster;
+        this.admin = admin;
+        this.health = health;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.named("cluster.reroute", Role.ADMIN)
+                        .on("POST", "/_cluster/reroute")
+                        .params(CatalogEditor.TIMEOUTS)
+                        .params("retry_failed")
+                        .body()
+                        .to(this::reroute),
+                Route.named("nodes.drain", Role.ADMIN)
+                        .on("POST PUT DELETE", DRAIN)
+                        .to(this::drain),
+                Route.named("nodes.drain_progress", Role.READ)
+                        .on("GET", DRAIN)
+                        .to(request -> progress(knownNode(request))));
+    }
+
+    private CompletableFuture<RestResponse> reroute(RestRequest request) {
+        JsonNode commands = Bodies.object(request.json(), "reroute", "commands").path("commands");
+        if (!commands.isArray() && !commands.isMissingNode())
+            throw SluiceException.parsing("[commands] must be an array");
+        return resolver.lookUp(catalog -> commands.valueStream()
+                        .map(command -> parseMove(catalog, command))
+                        .toList())
+                .thenCompose(this::startInOrder)
+                .thenApply(_ -> RestResponse.ok(Json.object().put("acknowledged", true)));
+    }
+
+    private CompletableFuture<Void> startInOrder(List<Move> moves) {
+        CompletableFuture<Void> started = CompletableFuture.completedFuture(null);
+        for (Move move : moves) started = started.thenCompose(_ -> admin.move(move.shard(), move.from(), move.to()));
+        return started;
+    }
+
+    private static Move parseMove(Catalog catalog, JsonNode command) {
+        ObjectNode move = Bodies.object(
+                Bodies.object(command, "commands", "move").path("move"),
+                "move",
+                "index",
+                "shard",
+                "from_node",
+                "to_node");
+        IndexMetadata index = catalog.indices().get(Bodies.text(move, "index"));
+        if (index == null) throw SluiceException.indexNotFound(Bodies.text(move, "index"));
+        String shard = Bodies.text(move, "shard");
+        if (!shard.matches("\\d{1,9}") || Integer.parseInt(shard) >= index.shards()) {
+            throw SluiceException.illegalArgument("index [" + index.name() + "] has no shard [" + shard + "]");
+        }
+        return new Move(
+                index.shard(Integer.parseInt(shard)), Bodies.text(move, "from_node"), Bodies.text(move, "to_node"));
+    }
+
+    private CompletableFuture<RestResponse> drain(RestRequest request) {
+        String node = knownNode(request);
+        boolean draining = !request.method().equals("DELETE");
+        return admin.drain(node, draining).thenCompose(_ -> progress(node));
+    }
+
+    private String knownNode(RestRequest request) {
+        String node = request.required("node");
+        if (cluster.layout().nodes().containsKey(node)) return node;
+        throw new SluiceException(404, "resource_not_found_exception", "no such node [" + node + "]");
+    }
+
+    private CompletableFuture<RestResponse> progress(String node) {
+        Layout layout = cluster.layout();
+        long primaries = layout.shards().values().stream()
+                .filter(shard -> node.equals(shard.primary()))
+                .count();
+        long replicas = layout.shards().values().stream()
+                .filter(shard -> shard.replicas().contains(node))
+                .count();
+        return health.now(IndexExpression.EVERYTHING).thenApply(now -> {
+            NodeStatus status = now.nodes().get(node);
+            boolean holdsNothing = primaries + replicas == 0
+                    && (status == null || status.primaries().isEmpty());
+            return RestResponse.ok(Json.object()
+                    .put("node", node)
+                    .put("draining", isDraining(layout, node))
+                    .put("primaries", primaries)
+                    .put("replicas", replicas)
+                    .put(
+                            "bytes",
+                            now.copies()
+                                    .filter(copy -> node.equals(copy.node()))
+                                    .mapToLong(Copy::sizeBytes)
+                                    .sum())
+                    .put("done", isDraining(layout, node) && holdsNothing));
+        });
+    }
+
+    private static boolean isDraining(Layout layout, String node) {
+        Layout.Member member = layout.nodes().get(node);
+        return member != null && member.draining();
+    }
+}

@@ -1,0 +1,135 @@
+package io.sluice.rest.admin.cluster;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.id.ShardId;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.health.ClusterHealth;
+import io.sluice.rest.admin.health.Copy;
+import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.health.NodeReports;
+import io.sluice.security.Role;
+import io.sluice.write.ShardStats;
+import io.sluice.write.route.WriteRouter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+
+/** {@code _stats}. Only primaries index and merge, so those figures are the same under {@code primaries} and {@code total}. */
+public final class StatsEndpoint {
+    private static final List<String> SECTIONS =
+            List.of("docs", "store", "segments", "indexing", "get", "merge", "merges");
+
+    private final IndexResolver resolver;
+    private final HealthWatch watch;
+    private final NodeReports reports;
+    private final WriteRouter writes;
+
+    private record Figures(NodeReports.DocCounts docs, Map<ShardId, ShardStats> primaries, List<String> sections) {}
+
+    public StatsEndpoint(IndexResolver resolver, HealthWatch watch, NodeReports reports, WriteRouter writes) {
+        this.resolver = resolver;
+        this.watch = watch;
+        this.reports = reports;
+        this.writes = writes;
+    }
+
+    public List<Route> routes() {
+        return List.of(Route.named("indices.stats", Role.READ)
+                .on("GET", "/_stats", "/_stats/{metric}", "/{index}/_stats", "/{index}/_stats/{metric}")
+                .params(IndexExpression.PARAMS)
+                .params("level", "forbid_closed_indices")
+                .to(this::stats));
+    }
+
+    private CompletableFuture<RestResponse> stats(RestRequest request) {
+        List<String> sections = NodeEndpoints.sections(request.list("metric"), SECTIONS).stream()
+                .map(name -> name.equals("merge") ? "merges" : name)
+                .toList();
+        String level = request.choice("level", List.of("indices", "cluster", "shards"));
+        IndexExpression expression = IndexExpression.of(request);
+        return resolver.lookUp(expression::indices)
+                .thenCompose(indices -> watch.now(expression)
+                        .thenCompose(health -> reports.docs(health.nodes().keySet())
+                                .thenCombine(
+                                        writes.stats(indices),
+                                        (docs, primaries) ->
+                                                describe(health, new Figures(docs, primaries, sections), level))));
+    }
+
+    private static RestResponse describe(ClusterHealth health, Figures figures, String level) {
+        ObjectNode json = Json.object();
+        long unanswered = health.copies()
+                .filter(copy -> copy.active() && !answered(copy, figures))
+                .count();
+        json.putObject("_shards")
+                .put("total", health.copies().count())
+                .put("successful", health.active() - unanswered)
+                .put("failed", unanswered);
+        putTotals(json.putObject("_all"), health, figures);
+        if (level.equals("cluster")) return RestResponse.ok(json);
+        ObjectNode indices = json.putObject("indices");
+        for (ClusterHealth one : health.byIndex()) {
+            ObjectNode index = indices.putObject(one.index().name())
+                    .put("uuid", one.index().uuid());
+            putTotals(index, one, figures);
+            if (!level.equals("shards")) continue;
+            ObjectNode shards = index.putObject("shards");
+            one.copies().filter(Copy::active).forEach(copy -> {
+                ObjectNode entry = sum(List.of(copy), figures);
+                entry.putObject("routing")
+                        .put("state", copy.state().name())
+                        .put("primary", copy.primary())
+                        .put("node", copy.node());
+                shards.withArrayProperty(String.valueOf(copy.shard())).add(entry);
+            });
+        }
+        return RestResponse.ok(json);
+    }
+
+    private static boolean answered(Copy copy, Figures figures) {
+        return figures.docs().of(copy) != null
+                && (!copy.primary()
+                        || figures.primaries().containsKey(copy.index().shard(copy.shard())));
+    }
+
+    private static void putTotals(ObjectNode json, ClusterHealth health, Figures figures) {
+        json.set("primaries", sum(health.copies().filter(Copy::primary).toList(), figures));
+        json.set("total", sum(health.copies().filter(Copy::active).toList(), figures));
+    }
+
+    private static ObjectNode sum(List<Copy> copies, Figures figures) {
+        List<NodeReports.Docs> docs =
+                copies.stream().map(figures.docs()::of).filter(Objects::nonNull).toList();
+        List<ShardStats> primaries = copies.stream()
+                .filter(Copy::primary)
+                .map(copy -> figures.primaries().get(copy.index().shard(copy.shard())))
+                .filter(Objects::nonNull)
+                .toList();
+        ObjectNode json = Json.object();
+        json.putObject("docs")
+                .put("count", total(docs, NodeReports.Docs::live))
+                .put("deleted", total(docs, NodeReports.Docs::deleted));
+        json.putObject("store")
+                .put("size_in_bytes", total(copies, Copy::sizeBytes))
+                .put("reserved_in_bytes", 0);
+        json.putObject("segments").put("count", total(docs, NodeReports.Docs::segments));
+        json.putObject("indexing")
+                .put("index_total", total(primaries, ShardStats::indexTotal))
+                .put("delete_total", total(primaries, ShardStats::deleteTotal))
+                .put("noop_update_total", total(primaries, ShardStats::noopTotal));
+        json.putObject("get").put("total", total(primaries, ShardStats::getTotal));
+        json.putObject("merges").put("current", total(primaries, ShardStats::mergesRunning));
+        return json.retain(figures.sections());
+    }
+
+    private static <T> long total(List<T> items, ToLongFunction<T> figure) {
+        return items.stream().mapToLong(figure).sum();
+    }
+}

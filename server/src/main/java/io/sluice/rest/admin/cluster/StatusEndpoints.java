@@ -1,0 +1,122 @@
+package io.sluice.rest.admin.cluster;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.health.ClusterHealth;
+import io.sluice.rest.admin.health.Copy;
+import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.health.ShardHealth;
+import io.sluice.security.Role;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The status page, and the one answer that it and {@code sluice status} are drawn from. */
+public record StatusEndpoints(ClusterView cluster, HealthWatch watch) {
+    public List<Route> routes() {
+        return List.of(
+                Route.named("cluster.status", Role.READ)
+                        .on("GET", "/_cluster/status")
+                        .to(_ -> watch.now(IndexExpression.EVERYTHING)
+                                .thenApply(health -> RestResponse.ok(describe(health)))),
+                file("/_status", "index.html", "text/html"),
+                file("/_status/status.css", "status.css", "text/css"),
+                file("/_status/status.js", "status.js", "text/javascript"));
+    }
+
+    private static Route file(String path, String name, String type) {
+        try (InputStream in =
+                Objects.requireNonNull(StatusEndpoints.class.getResourceAsStream("/status/" + name), name)) {
+            RestResponse answer = new RestResponse(200, type + "; charset=UTF-8", in.readAllBytes());
+            return Route.named("status.page", Role.READ)
+                    .on("GET", path)
+                    .to(_ -> CompletableFuture.completedFuture(answer));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ObjectNode describe(ClusterHealth health) {
+        ObjectNode answer = Json.object()
+                .put("status", health.status().toString())
+                .put("node", cluster.localNode())
+                .put("controller", health.layout().controller());
+        ArrayNode nodes = answer.putArray("nodes");
+        health.layout()
+                .nodes()
+                .values()
+                .forEach(member -> describe(member, health.nodes().get(member.name()), nodes.addObject()));
+        ArrayNode indices = answer.putArray("indices");
+        for (ClusterHealth index : health.byIndex()) {
+            ObjectNode out = indices.addObject()
+                    .put("name", index.index().name())
+                    .put("status", index.status().toString());
+            ArrayNode aliases = out.putArray("aliases");
+            index.index().aliases().fieldNames().forEachRemaining(aliases::add);
+            ArrayNode shards = out.putArray("shards");
+            index.shards().forEach(shard -> describe(shard, shards.addObject()));
+        }
+        return answer;
+    }
+
+    private static void describe(Layout.Member member, @Nullable NodeStatus status, ObjectNode out) {
+        out.put("name", member.name())
+                .put("zone", member.zone())
+                .put("answers", status != null)
+                .put("draining", member.draining());
+        if (status == null) return;
+        out.put("request_share", status.requestShare())
+                .put("requests_per_second", status.requestsPerSecond())
+                .put("store_failing_millis", status.storeFailingMillis())
+                .put("primaries", status.primaries().size())
+                .put("copies", status.copies().size())
+                .put("free_disk_bytes", status.freeDiskBytes())
+                .put("disk_bytes", status.totalDiskBytes());
+    }
+
+    private static void describe(ShardHealth shard, ObjectNode out) {
+        NodeStatus.PrimaryStatus writer = shard.writer();
+        out.put("shard", shard.primary().shard())
+                .put("term", shard.latest().term())
+                .put("checkpoint", shard.latest().number())
+                .put("merges_in_flight", writer == null ? 0 : writer.mergesInFlight());
+        ArrayNode copies = out.putArray("copies");
+        for (Copy copy : shard.copies()) {
+            ObjectNode row = copies.addObject()
+                    .put("node", copy.node())
+                    .put("primary", copy.primary())
+                    .put("state", state(copy))
+                    .put("reason", copy.reason());
+            NodeStatus.CopyStatus status = copy.status();
+            if (status == null) continue;
+            row.put("term", status.applied().term())
+                    .put("checkpoint", status.applied().number())
+                    .put("lag_millis", shard.lagMillis(status))
+                    .put("bytes", status.sizeBytes())
+                    .put("bytes_behind", status.bytesBehind());
+            if (status.proofAgeMillis() != NodeStatus.CopyStatus.NO_PROOF)
+                row.put("proof_age_millis", status.proofAgeMillis());
+        }
+    }
+
+    /** OpenSearch's INITIALIZING covers both a new copy and a stale one, which an operator must tell apart. */
+    private static String state(Copy copy) {
+        NodeStatus.CopyStatus status = copy.status();
+        if (copy.node() == null) return "missing";
+        if (copy.active()) return "serving";
+        return status != null && !status.serving() && status.proofAgeMillis() != NodeStatus.CopyStatus.NO_PROOF
+                ? "refusing"
+                : "loading";
+    }
+}

@@ -1,0 +1,159 @@
+package io.sluice.rest.admin.health;
+
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.cluster.NodeStatus.CopyStatus;
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.cluster.NodeStatus.PrimaryStatus;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.shard.Freshness;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard, judged by comparing the controller's orders with what the nodes say.
+ *
+ * @param copies the primary first, and an unassigned one for each replica that is missing
+ * @param writer what the primary's node says about its writing side
+ */
+public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer) {
+
+    /** One node's status, by shard. */
+    record NodeShards(Map<ShardId, CopyStatus> copies, Map<ShardId, PrimaryStatus> primaries) {
+        static NodeShards of(NodeStatus status) {
+            return new NodeShards(
+                    status.copies().stream().collect(Collectors.toMap(CopyStatus::shard, copy -> copy)),
+                    status.primaries().stream()
+                            .collect(Collectors.toMap(PrimaryStatus::shard, primary -> primary, (_, later) -> later)));
+        }
+    }
+
+    static ShardHealth judge(IndexMetadata index, int number, Layout layout, Map<String, NodeShards> nodes) {
+        ShardId shard = index.shard(number);
+        Layout.Assignment orders =
+                layout.shards().getOrDefault(shard, new Layout.Assignment(null, 0, false, List.of(), List.of()));
+        NodeShards primaryNode = orders.primary() == null ? null : nodes.get(orders.primary());
+        PrimaryStatus writer =
+                primaryNode == null ? null : primaryNode.primaries().get(shard);
+        List<Copy> copies = new ArrayList<>();
+        copies.add(asPrimary(judgeCopy(index, number, orders.primary(), orders, nodes), writer, orders.handOver()));
+        int surplus = orders.replicas().size() - index.replicas();
+        for (String node : orders.replicas()) {
+            Copy copy = judgeCopy(index, number, node, orders, nodes);
+            boolean replacesAnother = surplus > 0
+                    && copy.state() == Copy.State.INITIALIZING
+                    && orders.loading().contains(node);
+            if (replacesAnother) surplus--;
+            copies.add(
+                    replacesAnother
+                            ? new Copy(index, number, false, Copy.State.RELOCATING, node, copy.reason(), copy.status())
+                            : copy);
+        }
+        while (copies.size() <= index.replicas()) copies.add(judgeCopy(index, number, null, orders, nodes));
+        return new ShardHealth(copies, writer);
+    }
+
+    private static Copy judgeCopy(
+            IndexMetadata index,
+            int number,
+            @Nullable String node,
+            Layout.Assignment orders,
+            Map<String, NodeShards> nodes) {
+        NodeShards answer = node == null ? null : nodes.get(node);
+        if (answer == null) {
+            return new Copy(
+                    index,
+                    number,
+                    false,
+                    Copy.State.UNASSIGNED,
+                    null,
+                    node == null ? "no node to hold it" : node + " does not answer",
+                    null);
+        }
+        CopyStatus status = answer.copies().get(index.shard(number));
+        String reason = null;
+        if (status != null && status.failure() != null) reason = status.failure();
+        else if (status != null && status.keepsUp() && orders.loading().contains(node)) reason = "warming up";
+        else if (status == null
+                || status.applied().equals(CheckpointId.NONE)
+                || orders.loading().contains(node)) reason = "loading";
+        else if (!status.serving())
+            reason = "refuses searches: not shown to be fresh in the last " + Freshness.LIMIT_MILLIS / 1000 + " s";
+        return new Copy(
+                index,
+                number,
+                false,
+                reason == null ? Copy.State.STARTED : Copy.State.INITIALIZING,
+                node,
+                reason,
+                status);
+    }
+
+    private static Copy asPrimary(Copy copy, @Nullable PrimaryStatus writer, boolean handOver) {
+        PrimaryState progress = writer == null ? PrimaryState.TAKING_OVER : writer.state();
+        if (copy.node() == null || progress == PrimaryState.ACTIVE) {
+            return new Copy(copy.index(), copy.shard(), true, copy.state(), copy.node(), copy.reason(), copy.status());
+        }
+        boolean planned = handOver && progress == PrimaryState.TAKING_OVER && copy.serving();
+        return new Copy(
+                copy.index(),
+                copy.shard(),
+                true,
+                planned ? Copy.State.RELOCATING : Copy.State.INITIALIZING,
+                copy.node(),
+                progress.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                copy.status());
+    }
+
+    public Copy primary() {
+        return copies.getFirst();
+    }
+
+    public int active() {
+        return primary().active() ? (int) copies.stream().filter(Copy::active).count() : 0;
+    }
+
+    /** Whether a move has yet to end, which it does when the copy that was replaced is gone. */
+    boolean relocating() {
+        return primary().state() == Copy.State.RELOCATING
+                || copies.size() > primary().index().replicas() + 1;
+    }
+
+    Status status() {
+        boolean takesWrites = primary().active() || (writer != null && writer.state() == PrimaryState.ACTIVE);
+        if (!takesWrites || copies.stream().noneMatch(Copy::serving)) return Status.RED;
+        boolean whole = primary().state() == Copy.State.STARTED
+                && copies.stream()
+                        .allMatch(copy -> copy.state() == Copy.State.STARTED || copy.state() == Copy.State.RELOCATING);
+        return whole ? Status.GREEN : Status.YELLOW;
+    }
+
+    /** Across a change of term the numbers may not be comparable, but the copy is at least one behind. */
+    public long checkpointsBehind(CopyStatus status) {
+        CheckpointId latest = latest();
+        return latest.isAfter(status.applied())
+                ? Math.max(1, latest.number() - status.applied().number())
+                : 0;
+    }
+
+    /** A copy that has the newest checkpoint is not behind, though it may be unable to show that. */
+    public long lagMillis(CopyStatus status) {
+        return checkpointsBehind(status) == 0 ? 0 : status.worstLagMillis();
+    }
+
+    /** The newest checkpoint that any node knows of. */
+    public CheckpointId latest() {
+        CheckpointId latest = writer == null ? CheckpointId.NONE : writer.published();
+        for (Copy copy : copies) {
+            CopyStatus status = copy.status();
+            if (status != null && status.latest().isAfter(latest)) latest = status.latest();
+        }
+        return latest;
+    }
+}

@@ -1,0 +1,228 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.query.QueryCompiler;
+import io.sluice.rest.IndexExpression;
+import io.sluice.source.Wildcards;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The actions of one {@code _aliases} request, which apply together or not at all. */
+public record AliasChanges(List<Action> actions) {
+    private static final List<String> TARGET_FIELDS = List.of("index", "indices", "alias", "aliases");
+    private static final List<String> OPTION_FIELDS =
+            List.of("filter", "routing", "index_routing", "search_routing", "is_write_index");
+
+    sealed interface Action {
+        IndexExpression indices();
+    }
+
+    record Add(IndexExpression indices, List<String> aliases, ObjectNode options) implements Action {}
+
+    /** With no {@code mustExist}, the request fails only if none of its actions finds anything to do. */
+    record Remove(
+            IndexExpression indices,
+            List<String> patterns,
+            @Nullable Boolean mustExist) implements Action {}
+
+    record RemoveIndex(IndexExpression indices) implements Action {}
+
+    static AliasChanges parse(ObjectNode body) {
+        JsonNode actions = Bodies.object(body, "aliases", "actions").path("actions");
+        if (!actions.isArray() || actions.isEmpty()) throw SluiceException.illegalArgument("No action specified");
+        return new AliasChanges(
+                actions.valueStream().map(AliasChanges::parseAction).toList());
+    }
+
+    static AliasChanges forNewIndex(String index, ObjectNode aliases) {
+        return new AliasChanges(aliases.propertyStream()
+                .<Action>map(alias -> new Add(
+                        IndexExpression.of(List.of(index)),
+                        List.of(alias.getKey()),
+                        options(Bodies.object(alias.getValue(), "alias", OPTION_FIELDS.toArray(String[]::new)))))
+                .toList());
+    }
+
+    private static Action parseAction(JsonNode wrapper) {
+        ObjectNode action = Bodies.object(wrapper, "alias_action", "add", "remove", "remove_index");
+        if (action.size() != 1)
+            throw SluiceException.illegalArgument("each action must be exactly one of add, remove and remove_index");
+        if (action.has("add")) return add(action.get("add"));
+        if (action.has("remove")) return remove(action.get("remove"));
+        return new RemoveIndex(indices(Bodies.object(action.get("remove_index"), "remove_index", "index", "indices")));
+    }
+
+    static Action add(JsonNode json) {
+        ObjectNode add = Bodies.object(
+                json,
+                "add",
+                Stream.concat(TARGET_FIELDS.stream(), OPTION_FIELDS.stream()).toArray(String[]::new));
+        return new Add(indices(add), names(add, "alias", "aliases"), options(add));
+    }
+
+    static Action remove(JsonNode json) {
+        ObjectNode remove = Bodies.object(json, "remove", "index", "indices", "alias", "aliases", "must_exist");
+        Boolean mustExist =
+                remove.hasNonNull("must_exist") ? Bodies.flag(remove.get("must_exist"), "must_exist") : null;
+        return new Remove(indices(remove), names(remove, "alias", "aliases"), mustExist);
+    }
+
+    private static IndexExpression indices(ObjectNode action) {
+        return IndexExpression.strict(names(action, "index", "indices")).andClosed();
+    }
+
+    private static List<String> names(ObjectNode action, String one, String many) {
+        if (action.has(one) == action.has(many))
+            throw SluiceException.illegalArgument("Exactly one of [" + one + "] and [" + many + "] is required");
+        JsonNode value = action.has(one) ? action.get(one) : action.get(many);
+        List<String> names = (value.isArray() ? value.valueStream() : Stream.of(value))
+                .map(name -> Bodies.scalar(name, many))
+                .toList();
+        if (names.isEmpty() || names.contains(""))
+            throw SluiceException.illegalArgument("[" + many + "] can't be empty");
+        return names;
+    }
+
+    /** In the form that is stored and shown. */
+    private static ObjectNode options(ObjectNode given) {
+        ObjectNode options = Json.object();
+        ObjectNode filter = Bodies.anyObject(given.path("filter"), "filter");
+        if (!filter.isEmpty()) options.set("filter", filter);
+        for (String routing : List.of("index_routing", "search_routing")) {
+            String field = given.hasNonNull(routing) ? routing : "routing";
+            if (given.hasNonNull(field) && !Bodies.text(given, field).isEmpty())
+                options.put(routing, Bodies.text(given, field));
+        }
+        if (options.path("index_routing").asText().contains(",")) {
+            throw SluiceException.illegalArgument("an alias cannot have several index routing values");
+        }
+        if (given.hasNonNull("is_write_index"))
+            options.put("is_write_index", Bodies.flag(given.get("is_write_index"), "is_write_index"));
+        return options;
+    }
+
+    Catalog apply(Catalog before) {
+        // Indices go first, so that an alias can take the name of one in the same request.
+        Catalog catalog = before;
+        for (Action action : actions) {
+            if (action instanceof RemoveIndex) {
+                for (IndexMetadata index : action.indices().concreteIndices(catalog))
+                    catalog = catalog.without(CatalogEditor.changeable(index));
+            }
+        }
+        for (Action action : actions) {
+            catalog = switch (action) {
+                case Add add -> applyAdd(catalog, add);
+                case Remove remove -> applyRemove(before, catalog, remove);
+                case RemoveIndex _ -> catalog;
+            };
+        }
+        boolean unchanged = catalog.equals(before);
+        if (unchanged
+                && !actions.isEmpty()
+                && actions.stream().allMatch(action -> action instanceof Remove remove && remove.mustExist() == null)) {
+            throw missing(actions.stream()
+                    .flatMap(action -> ((Remove) action).patterns().stream())
+                    .toList());
+        }
+        checkWriteIndices(catalog);
+        return unchanged ? before : catalog;
+    }
+
+    private static Catalog applyAdd(Catalog catalog, Add add) {
+        add.aliases().forEach(alias -> Names.checkAlias(catalog, alias));
+        return CatalogEditor.changeEach(catalog, add.indices().concreteIndices(catalog), index -> {
+            if (add.options().has("filter")) {
+                QueryCompiler.compile(
+                        Schema.of(index.settings(), index.mappings()),
+                        add.options().get("filter"),
+                        index.createdMillis());
+            }
+            ObjectNode aliases = index.aliases().deepCopy();
+            add.aliases().forEach(alias -> aliases.set(alias, add.options()));
+            return withAliases(index, aliases);
+        });
+    }
+
+    /** It looks among the aliases from before the request, so a swap may add to the new index and then remove from all. */
+    private static Catalog applyRemove(Catalog before, Catalog catalog, Remove remove) {
+        BiFunction<IndexMetadata, List<String>, List<String>> found =
+                (index, patterns) -> matching(Objects.requireNonNull(before.byUuid(index.uuid())), patterns);
+        List<IndexMetadata> indices = remove.indices().concreteIndices(catalog);
+        if (Boolean.TRUE.equals(remove.mustExist())) {
+            List<String> absent = remove.patterns().stream()
+                    .filter(pattern -> indices.stream()
+                            .allMatch(index ->
+                                    found.apply(index, List.of(pattern)).isEmpty()))
+                    .toList();
+            if (!absent.isEmpty()) throw missing(absent);
+        }
+        return CatalogEditor.changeEach(
+                catalog,
+                indices,
+                index -> withAliases(index, index.aliases().deepCopy().remove(found.apply(index, remove.patterns()))));
+    }
+
+    /** The index's aliases that the patterns select. After the first pattern, one with a minus in front takes away. */
+    public static List<String> matching(IndexMetadata index, List<String> patterns) {
+        return index.aliases()
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(alias -> selects(patterns, alias))
+                .toList();
+    }
+
+    private static boolean selects(List<String> patterns, String alias) {
+        boolean selected = false;
+        for (String pattern : patterns) {
+            if (pattern.startsWith("-")) selected &= !Wildcards.matches(pattern.substring(1), alias);
+            else selected |= pattern.equals("_all") || Wildcards.matches(pattern, alias);
+        }
+        return selected;
+    }
+
+    private static void checkWriteIndices(Catalog catalog) {
+        Map<String, String> writeIndices = new HashMap<>();
+        for (IndexMetadata index : catalog.indices().values()) {
+            index.aliases().forEachEntry((alias, options) -> {
+                String other =
+                        options.path("is_write_index").asBoolean() ? writeIndices.put(alias, index.name()) : null;
+                if (other != null) {
+                    throw SluiceException.illegalArgument(
+                            "alias [" + alias + "] has more than one write index [" + other + "," + index.name() + "]");
+                }
+            });
+        }
+    }
+
+    private static SluiceException missing(List<String> aliases) {
+        return new SluiceException(404, "aliases_not_found_exception", "aliases " + aliases + " missing");
+    }
+
+    private static IndexMetadata withAliases(IndexMetadata index, ObjectNode aliases) {
+        if (aliases.equals(index.aliases())) return index;
+        CatalogEditor.changeable(index);
+        return new IndexMetadata(
+                index.name(),
+                index.uuid(),
+                index.createdMillis(),
+                index.shards(),
+                index.replicas(),
+                index.refreshMillis(),
+                index.settings(),
+                index.mappings(),
+                index.mappingVersion(),
+                aliases);
+    }
+}

@@ -1,0 +1,120 @@
+package io.sluice.rest.admin.indices;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.json.Json;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+
+/** Stores an operator's change to the catalog, and sees to it that indices which the change removes stop taking writes. */
+public final class CatalogEditor {
+    /** Declare these on a route that changes the catalog. */
+    public static final List<String> TIMEOUTS = List.of("timeout", "cluster_manager_timeout", "master_timeout");
+
+    /** Declare these on a route that reads. Every node answers from its own view, so they ask for what it does anyway. */
+    public static final List<String> READ_PARAMS = List.of("local", "cluster_manager_timeout", "master_timeout");
+
+    static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Executor BEFORE_TELLING_AGAIN = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
+
+    private final CatalogService catalogs;
+
+    public CatalogEditor(CatalogService catalogs) {
+        this.catalogs = catalogs;
+    }
+
+    /** How long to wait for a change to take effect, once it is stored. */
+    public static Duration timeout(RestRequest request) {
+        return request.duration("timeout", DEFAULT_TIMEOUT);
+    }
+
+    static Duration storeTimeout(RestRequest request) {
+        return request.duration("cluster_manager_timeout", request.duration("master_timeout", DEFAULT_TIMEOUT));
+    }
+
+    /** Throws a 403 for an index whose definition may not change. */
+    static IndexMetadata changeable(IndexMetadata index) {
+        if (!index.settings().path("blocks").path("read_only").asBoolean()) return index;
+        throw new SluiceException(
+                403,
+                "cluster_block_exception",
+                "index [" + index.name() + "] blocked by: [FORBIDDEN/5/index read-only (api)];");
+    }
+
+    /** Answers with {@code acknowledged}, which is true once the change holds on every live node. */
+    CompletableFuture<RestResponse> edit(RestRequest request, UnaryOperator<Catalog> change) {
+        Duration timeout = timeout(request);
+        List<ShardId> removed = new CopyOnWriteArrayList<>();
+        UnaryOperator<Catalog> notingRemovals = before -> {
+            Catalog after = change.apply(before);
+            Set<ShardId> removedEarlier = Set.copyOf(before.deleted());
+            removed.clear();
+            removed.addAll(after.deleted().stream()
+                    .filter(shard -> !removedEarlier.contains(shard))
+                    .toList());
+            return after;
+        };
+        return store(notingRemovals, storeTimeout(request))
+                .thenCompose(stored ->
+                        retire(removed, timeout).thenCombine(acknowledgment(stored, timeout), Boolean::logicalAnd))
+                .thenApply(acknowledged -> RestResponse.ok(Json.object().put("acknowledged", acknowledged)));
+    }
+
+    CompletableFuture<CatalogService.Change> store(UnaryOperator<Catalog> change, Duration timeout) {
+        return catalogs.update(change)
+                .copy()
+                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    Throwable cause = Failures.unwrap(failure);
+                    if (cause instanceof SluiceException refusal) throw refusal;
+                    throw new SluiceException(
+                            503,
+                            "process_cluster_event_timeout_exception",
+                            "the change was not confirmed by the blob store, and may or may not take effect: " + cause);
+                });
+    }
+
+    /** Whether every live node has the change in time. One that was slow is told again, until it answers or is no longer live. */
+    CompletableFuture<Boolean> acknowledgment(CatalogService.Change stored, Duration timeout) {
+        CompletableFuture<Boolean> acknowledged = new CompletableFuture<>();
+        tellUntil(acknowledged, stored);
+        return acknowledged.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private void tellUntil(CompletableFuture<Boolean> acknowledged, CatalogService.Change last) {
+        if (last.acknowledged()) acknowledged.complete(true);
+        if (acknowledged.isDone()) return;
+        BEFORE_TELLING_AGAIN.execute(() -> catalogs.update(UnaryOperator.identity())
+                .whenComplete((next, failure) -> tellUntil(acknowledged, failure == null ? next : last)));
+    }
+
+    private CompletableFuture<Boolean> retire(List<ShardId> shards, Duration timeout) {
+        if (shards.isEmpty()) return CompletableFuture.completedFuture(true);
+        return catalogs.retire(List.copyOf(shards))
+                .handle((_, failure) -> failure == null)
+                .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** The catalog with each of the indices changed, or the same catalog if none of them is. */
+    static Catalog changeEach(Catalog catalog, List<IndexMetadata> indices, UnaryOperator<IndexMetadata> change) {
+        Catalog next = catalog;
+        for (IndexMetadata index : indices) {
+            IndexMetadata changed = change.apply(index);
+            if (!changed.equals(index)) next = next.with(changed);
+        }
+        return next;
+    }
+}

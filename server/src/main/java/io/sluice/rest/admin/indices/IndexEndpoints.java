@@ -1,0 +1,217 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.mapping.AnalyzeRequest;
+import io.sluice.mapping.Schemas;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.security.Role;
+import io.sluice.source.Wildcards;
+import io.sluice.write.route.WriteRouter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Creating, reading and deleting indices, their mappings and their settings. */
+public final class IndexEndpoints {
+    private static final List<String> SETTINGS_FORM = List.of("flat_settings", "include_defaults");
+
+    private final IndexResolver resolver;
+    private final CatalogEditor editor;
+    private final IndexLifecycle lifecycle;
+    private final Schemas schemas;
+    private final RuleChanges rules;
+
+    public IndexEndpoints(
+            IndexResolver resolver,
+            CatalogEditor editor,
+            IndexLifecycle lifecycle,
+            Schemas schemas,
+            WriteRouter writes) {
+        this.resolver = resolver;
+        this.editor = editor;
+        this.lifecycle = lifecycle;
+        this.schemas = schemas;
+        this.rules = new RuleChanges(resolver, editor, schemas, writes);
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.named("indices.create", Role.ADMIN)
+                        .on("PUT", "/{index}")
+                        .params(CatalogEditor.TIMEOUTS)
+                        .params("wait_for_active_shards")
+                        .body()
+                        .to(this::create),
+                changing("indices.delete").on("DELETE", "/{index}").to(this::delete),
+                reading("indices.get")
+                        .on("GET", "/{index}")
+                        .params(SETTINGS_FORM)
+                        .to(this::get),
+                reading("indices.exists")
+                        .on("HEAD", "/{index}")
+                        .params(SETTINGS_FORM)
+                        .to(this::exists),
+                reading("indices.get_mapping")
+                        .on("GET", "/_mapping", "/_mappings", "/{index}/_mapping", "/{index}/_mappings")
+                        .to(this::getMapping),
+                changing("indices.put_mapping")
+                        .on("PUT POST", "/{index}/_mapping", "/{index}/_mappings")
+                        .params("write_index_only")
+                        .body()
+                        .to(this::putMapping),
+                reading("indices.get_settings")
+                        .on("GET", "/_settings", "/_settings/{name}", "/{index}/_settings", "/{index}/_settings/{name}")
+                        .params(SETTINGS_FORM)
+                        .to(this::getSettings),
+                changing("indices.put_settings")
+                        .on("PUT", "/_settings", "/{index}/_settings")
+                        .params("preserve_existing", "flat_settings")
+                        .body()
+                        .to(this::putSettings),
+                Route.named("indices.analyze", Role.READ)
+                        .on("GET POST", "/_analyze", "/{index}/_analyze")
+                        .body()
+                        .to(this::analyze));
+    }
+
+    static Route.Builder reading(String name) {
+        return Route.named(name, Role.READ).params(IndexExpression.PARAMS).params(CatalogEditor.READ_PARAMS);
+    }
+
+    static Route.Builder changing(String name) {
+        return Route.named(name, Role.ADMIN).params(IndexExpression.PARAMS).params(CatalogEditor.TIMEOUTS);
+    }
+
+    private CompletableFuture<RestResponse> create(RestRequest request) {
+        String name = request.required("index");
+        return lifecycle
+                .create(
+                        name,
+                        request.json(),
+                        request.param("wait_for_active_shards", "1"),
+                        CatalogEditor.storeTimeout(request),
+                        CatalogEditor.timeout(request))
+                .thenApply(outcome -> RestResponse.ok(Json.object()
+                        .put("acknowledged", outcome.acknowledged())
+                        .put("shards_acknowledged", outcome.shardsAcknowledged())
+                        .put("index", name)));
+    }
+
+    private CompletableFuture<RestResponse> delete(RestRequest request) {
+        IndexExpression expression =
+                IndexExpression.explicit(request).andClosed().withOptions(request);
+        return editor.edit(request, catalog -> {
+            Catalog next = catalog;
+            for (IndexMetadata index : expression.concreteIndices(catalog))
+                next = next.without(CatalogEditor.changeable(index));
+            return next;
+        });
+    }
+
+    private CompletableFuture<RestResponse> exists(RestRequest request) {
+        IndexExpression expression =
+                IndexExpression.strict(request.list("index")).andClosed().withOptions(request);
+        return resolver.lookUp(expression::indices).thenApply(_ -> RestResponse.empty(200));
+    }
+
+    private CompletableFuture<RestResponse> get(RestRequest request) {
+        return describeEach(IndexExpression.of(request), index -> {
+            ObjectNode json = Json.object();
+            json.set("aliases", index.aliases());
+            json.set("mappings", index.mappings());
+            return json.setAll(settings(index, request));
+        });
+    }
+
+    private CompletableFuture<RestResponse> getMapping(RestRequest request) {
+        return describeEach(IndexExpression.of(request), index -> Json.object().set("mappings", index.mappings()));
+    }
+
+    private CompletableFuture<RestResponse> getSettings(RestRequest request) {
+        return describeEach(IndexExpression.openOrClosed(request), index -> settings(index, request));
+    }
+
+    private CompletableFuture<RestResponse> describeEach(
+            IndexExpression expression, Function<IndexMetadata, JsonNode> description) {
+        return resolver.lookUp(expression::indices).thenApply(indices -> {
+            ObjectNode answer = Json.object();
+            indices.forEach(index -> answer.set(index.name(), description.apply(index)));
+            return RestResponse.ok(answer);
+        });
+    }
+
+    private static ObjectNode settings(IndexMetadata index, RestRequest request) {
+        List<String> names = request.list("name");
+        Predicate<String> wanted =
+                name -> names.isEmpty() || names.contains("_all") || Wildcards.matchesAny(names, name);
+        boolean flat = request.flag("flat_settings", false);
+        IndexSettings settings = IndexSettings.of(index)
+                .with("uuid", index.uuid())
+                .with("provided_name", index.name())
+                .with("creation_date", String.valueOf(index.createdMillis()));
+        ObjectNode json = Json.object().set("settings", settings.filter(wanted).toJson(flat));
+        if (request.flag("include_defaults", false))
+            json.set("defaults", settings.defaults().filter(wanted).toJson(flat));
+        return json;
+    }
+
+    private CompletableFuture<RestResponse> putMapping(RestRequest request) {
+        request.requiredBody();
+        ObjectNode addition = IndexLifecycle.untyped(request.json());
+        IndexExpression expression = IndexExpression.strict(
+                        IndexExpression.explicit(request).parts())
+                .andClosed()
+                .withOptions(request);
+        boolean writeIndexOnly = request.flag("write_index_only", false);
+        return rules.edit(request, catalog -> {
+            List<IndexMetadata> indices = writeIndexOnly
+                    ? expression.parts().stream()
+                            .map(name -> IndexResolver.forWrite(catalog, name).index())
+                            .toList()
+                    : expression.indices(catalog);
+            return CatalogEditor.changeEach(catalog, indices, index -> {
+                ObjectNode merged = schemas.of(CatalogEditor.changeable(index))
+                        .merge(addition)
+                        .mappings();
+                return merged.equals(index.mappings()) ? index : index.withMappings(merged);
+            });
+        });
+    }
+
+    private CompletableFuture<RestResponse> putSettings(RestRequest request) {
+        ObjectNode body = request.json();
+        IndexSettings changes =
+                IndexSettings.parse(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
+        if (changes.values().isEmpty()) throw SluiceException.invalid("no settings to update");
+        IndexExpression expression = IndexExpression.openOrClosed(request);
+        boolean preserveExisting = request.flag("preserve_existing", false);
+        boolean setsBlock = changes.values().containsKey(Setting.READ_ONLY);
+        return rules.edit(
+                request,
+                catalog -> CatalogEditor.changeEach(
+                        catalog,
+                        expression.indices(catalog),
+                        index ->
+                                changes.update(setsBlock ? index : CatalogEditor.changeable(index), preserveExisting)));
+    }
+
+    /** Off the event loop, since building an analyzer and running it can take a while. */
+    private CompletableFuture<RestResponse> analyze(RestRequest request) {
+        ObjectNode body = request.json();
+        String index = request.param("index");
+        if (index == null)
+            return CompletableFuture.supplyAsync(() -> RestResponse.ok(AnalyzeRequest.answer(null, body)));
+        return resolver.single(index)
+                .thenApplyAsync(target -> RestResponse.ok(AnalyzeRequest.answer(schemas.of(target.index()), body)));
+    }
+}

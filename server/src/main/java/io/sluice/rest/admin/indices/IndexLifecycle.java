@@ -1,0 +1,151 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.cluster.ClusterView;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexCreator;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.IndexTarget;
+import io.sluice.rest.admin.health.ClusterHealth;
+import io.sluice.rest.admin.health.Copy;
+import io.sluice.rest.admin.health.HealthWatch;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Creates indices, on request or on a first write, and waits until they can be used. */
+public final class IndexLifecycle implements IndexCreator {
+    private static final int MAX_SHARDS_PER_NODE = 1000;
+    private static final int MAX_AUTO_CREATIONS = 64;
+
+    private final SecureRandom random = new SecureRandom();
+    private final ConcurrentMap<String, CompletableFuture<Outcome>> autoCreations = new ConcurrentHashMap<>();
+    private final IndexResolver resolver;
+    private final CatalogEditor editor;
+    private final ClusterView cluster;
+    private final HealthWatch health;
+
+    /** The index exists. These say whether every live node knows of it, and whether enough of its copies serve. */
+    record Outcome(boolean acknowledged, boolean shardsAcknowledged) {}
+
+    public IndexLifecycle(IndexResolver resolver, CatalogEditor editor, ClusterView cluster, HealthWatch health) {
+        this.resolver = resolver;
+        this.editor = editor;
+        this.cluster = cluster;
+        this.health = health;
+    }
+
+    /**
+     * Unless no copy is asked for, it also waits for every replica that has a node, so that the first search finds them.
+     *
+     * @param activeCopies how many copies of each shard must serve: a number or {@code all}
+     */
+    CompletableFuture<Outcome> create(
+            String name, ObjectNode body, String activeCopies, Duration storeTimeout, Duration timeout) {
+        Bodies.object(body, "create index", "settings", "mappings", "aliases");
+        IndexMetadata index = IndexSettings.parse(body.path("settings"))
+                .newIndex(
+                        name,
+                        newUuid(),
+                        System.currentTimeMillis(),
+                        untyped(Bodies.anyObject(body.path("mappings"), "mappings")));
+        AliasChanges aliases = AliasChanges.forNewIndex(name, Bodies.anyObject(body.path("aliases"), "aliases"));
+        int needed = neededCopies(activeCopies, index);
+        Predicate<ClusterHealth> enough =
+                now -> now.indices().size() == 1 && now.shards().allMatch(shard -> shard.active() >= needed);
+        UnaryOperator<Catalog> add = catalog -> {
+            Names.checkNewIndex(catalog, name);
+            checkRoom(catalog, index);
+            return aliases.apply(catalog.with(index));
+        };
+        return editor.store(add, storeTimeout).thenCompose(stored -> {
+            CompletableFuture<Boolean> acknowledged = editor.acknowledgment(stored, timeout);
+            if (needed == 0) return acknowledged.thenApply(known -> new Outcome(known, true));
+            // An index that is deleted meanwhile has nothing left to wait for.
+            return health.await(
+                            IndexExpression.lenient(List.of(name)),
+                            now -> now.indices().isEmpty()
+                                    || (enough.test(now) && now.count(Copy.State.INITIALIZING) == 0),
+                            timeout)
+                    .thenCombine(acknowledged, (last, known) -> new Outcome(known, enough.test(last)));
+        });
+    }
+
+    @Override
+    public CompletableFuture<IndexTarget> forWriteOrCreate(String name) {
+        return resolver.forWrite(name).exceptionallyCompose(failure -> {
+            if (!hasType(failure, SluiceException.INDEX_NOT_FOUND)) return CompletableFuture.failedFuture(failure);
+            return createOnce(name)
+                    .handle((_, refusal) -> refusal)
+                    .thenCompose(refusal ->
+                            // Another node may have won the race with an index or an alias, and either will do.
+                            resolver.forWrite(name)
+                                    .exceptionallyCompose(again ->
+                                            CompletableFuture.failedFuture(refusal == null ? again : refusal)));
+        });
+    }
+
+    /** Writes that arrive together share one creation. */
+    private CompletableFuture<Outcome> createOnce(String name) {
+        if (autoCreations.size() >= MAX_AUTO_CREATIONS && !autoCreations.containsKey(name)) {
+            return CompletableFuture.failedFuture(
+                    SluiceException.rejected("this node is already creating " + MAX_AUTO_CREATIONS + " indices"));
+        }
+        CompletableFuture<Outcome> creation = autoCreations.computeIfAbsent(
+                name,
+                _ -> create(name, Json.object(), "1", CatalogEditor.DEFAULT_TIMEOUT, CatalogEditor.DEFAULT_TIMEOUT));
+        return creation.whenComplete((_, _) -> autoCreations.remove(name, creation));
+    }
+
+    private static boolean hasType(Throwable failure, String type) {
+        return Failures.unwrap(failure) instanceof SluiceException known
+                && known.type().equals(type);
+    }
+
+    static ObjectNode untyped(ObjectNode mappings) {
+        if (mappings.has("_doc"))
+            throw SluiceException.illegalArgument("Types cannot be provided in put mapping requests");
+        return mappings;
+    }
+
+    static int neededCopies(String asked, IndexMetadata index) {
+        int copies = index.replicas() + 1;
+        if (asked.equals("all")) return copies;
+        if (asked.matches("\\d{1,9}") && Integer.parseInt(asked) <= copies) return Integer.parseInt(asked);
+        throw SluiceException.illegalArgument("invalid wait_for_active_shards[" + asked
+                + "]: expected all, or a number up to the shard copies [" + copies + "]");
+    }
+
+    private void checkRoom(Catalog catalog, IndexMetadata index) {
+        int limit = MAX_SHARDS_PER_NODE * Math.max(1, cluster.layout().nodes().size());
+        int open = catalog.indices().values().stream()
+                .mapToInt(IndexMetadata::shards)
+                .sum();
+        if (open + index.shards() > limit) {
+            throw new SluiceException(
+                    400,
+                    "validation_exception",
+                    "this action would add [" + index.shards() + "] shards, but this cluster currently has [" + open
+                            + "]/[" + limit + "] maximum shards open");
+        }
+    }
+
+    private String newUuid() {
+        byte[] bytes = new byte[16];
+        random.nextBytes(bytes);
+        // Its first letter is then never a minus, which a shell tool would take for an option in a folder's name.
+        bytes[0] &= 0x7F;
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+}

@@ -1,0 +1,170 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.rest.TimeValues;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Settings by dotted name, without the leading {@code index.}. As in OpenSearch, a value is a string or a list of
+ * strings. In a request it may also be null, which means the default.
+ */
+record IndexSettings(SortedMap<String, JsonNode> values) {
+    private static final String PREFIX = "index.";
+    private static final int MAX_NAME_PARTS = 10;
+
+    /** Reads any mix of nested and dotted names, and refuses unknown names and bad values. */
+    static IndexSettings parse(JsonNode tree) {
+        SortedMap<String, JsonNode> values = new TreeMap<>();
+        flatten("", Bodies.anyObject(tree, "settings"), values);
+        values.forEach((name, value) -> {
+            Setting setting = Setting.named(name);
+            if (!value.isNull()) setting.check().accept(PREFIX + name, value);
+        });
+        return new IndexSettings(values);
+    }
+
+    static IndexSettings of(IndexMetadata index) {
+        SortedMap<String, JsonNode> values = new TreeMap<>();
+        flatten("", index.settings(), values);
+        values.put(Setting.SHARDS, new TextNode(String.valueOf(index.shards())));
+        values.put(Setting.REPLICAS, new TextNode(String.valueOf(index.replicas())));
+        return new IndexSettings(values);
+    }
+
+    /** The defaults of the settings that are not set here. */
+    IndexSettings defaults() {
+        SortedMap<String, JsonNode> defaults = new TreeMap<>();
+        for (Setting setting : Setting.ALL) {
+            if (setting.fallback() != null && !values.containsKey(setting.name()))
+                defaults.put(setting.name(), new TextNode(setting.fallback()));
+        }
+        return new IndexSettings(defaults);
+    }
+
+    IndexSettings with(String name, String value) {
+        SortedMap<String, JsonNode> next = new TreeMap<>(values);
+        next.put(name, new TextNode(value));
+        return new IndexSettings(next);
+    }
+
+    /** Keeps the settings whose full names pass the test. */
+    IndexSettings filter(Predicate<String> test) {
+        SortedMap<String, JsonNode> kept = new TreeMap<>(values);
+        kept.keySet().removeIf(name -> !test.test(PREFIX + name));
+        return new IndexSettings(kept);
+    }
+
+    /** An index with these settings and no aliases. */
+    IndexMetadata newIndex(String name, String uuid, long createdMillis, ObjectNode mappings) {
+        return applyTo(
+                new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, Json.object(), mappings, 0, Json.object()));
+    }
+
+    /** The index with these changes to its settings. */
+    IndexMetadata update(IndexMetadata index, boolean preserveExisting) {
+        SortedMap<String, JsonNode> before = of(index).values;
+        SortedMap<String, JsonNode> after = new TreeMap<>(before);
+        values.forEach((name, value) -> {
+            if (name.startsWith("analysis.")) {
+                if (!index.closed())
+                    throw SluiceException.illegalArgument("Can't update non dynamic setting [" + PREFIX + name
+                            + "] while the index is open. Close it first.");
+            } else if (!Setting.named(name).dynamic()) {
+                throw SluiceException.illegalArgument(
+                        "Can't update non dynamic setting [" + PREFIX + name + "]. Create a new index with it.");
+            }
+            if (!preserveExisting || !before.containsKey(name)) after.put(name, value);
+        });
+        return after.equals(before) ? index : new IndexSettings(after).applyTo(index);
+    }
+
+    private IndexMetadata applyTo(IndexMetadata index) {
+        int shards = Integer.parseInt(valueOrDefault(Setting.SHARDS));
+        if (values.containsKey(Setting.ROUTING_SHARDS)
+                && values.get(Setting.ROUTING_SHARDS).asInt(0) % shards != 0) {
+            throw SluiceException.illegalArgument(
+                    "[index.number_of_routing_shards] must be a multiple of the " + shards + " shards");
+        }
+        int replicas = Integer.parseInt(valueOrDefault(Setting.REPLICAS));
+        long refreshMillis = TimeValues.parse(Setting.REFRESH, valueOrDefault(Setting.REFRESH))
+                .toMillis();
+        ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
+        ObjectNode mappings = Schema.of(rest, index.mappings()).mappings();
+        return new IndexMetadata(
+                index.name(),
+                index.uuid(),
+                index.createdMillis(),
+                shards,
+                replicas,
+                refreshMillis,
+                rest,
+                mappings,
+                index.mappingVersion() + 1,
+                index.aliases());
+    }
+
+    private String valueOrDefault(String name) {
+        JsonNode value = values.get(name);
+        return value == null || value.isNull()
+                ? Objects.requireNonNull(Setting.named(name).fallback())
+                : value.asText();
+    }
+
+    /** As an answer shows them, with {@code index} in front. */
+    ObjectNode toJson(boolean flat) {
+        ObjectNode json = Json.object();
+        if (flat) values.forEach((name, value) -> json.set(PREFIX + name, value));
+        else if (!values.isEmpty()) json.set("index", tree());
+        return json;
+    }
+
+    private ObjectNode tree() {
+        ObjectNode root = Json.object();
+        values.forEach((name, value) -> {
+            if (value.isNull()) return;
+            List<String> parts = List.of(name.split("\\.", -1));
+            ObjectNode parent = root;
+            for (String part : parts.subList(0, parts.size() - 1)) {
+                if (parent.has(part) && !parent.get(part).isObject()) {
+                    throw SluiceException.illegalArgument(
+                            "setting [" + PREFIX + name + "] is inside another that has a value");
+                }
+                parent = parent.withObjectProperty(part);
+            }
+            parent.set(parts.getLast(), value);
+        });
+        return root;
+    }
+
+    private static void flatten(String prefix, JsonNode object, Map<String, JsonNode> into) {
+        for (Map.Entry<String, JsonNode> field : object.properties()) {
+            String path = prefix + field.getKey();
+            String name = path.startsWith(PREFIX) ? path.substring(PREFIX.length()) : path;
+            if (name.split("\\.", -1).length > MAX_NAME_PARTS)
+                throw SluiceException.illegalArgument("setting [" + path + "] is nested too deeply");
+            if (field.getValue().isObject()) flatten(path + ".", field.getValue(), into);
+            else if (into.put(name, asStrings(path, field.getValue())) != null) {
+                throw SluiceException.illegalArgument("setting [" + PREFIX + name + "] is given twice");
+            }
+        }
+    }
+
+    private static JsonNode asStrings(String name, JsonNode value) {
+        if (!value.isArray()) return value.isNull() ? value : new TextNode(value.asText());
+        ArrayNode strings = Json.MAPPER.createArrayNode();
+        value.forEach(element -> strings.add(Bodies.scalar(element, name)));
+        return strings;
+    }
+}

@@ -1,0 +1,75 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.health.ClusterHealth;
+import io.sluice.rest.admin.health.HealthWatch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * {@code _close} and {@code _open}. A closed index refuses reads and writes, and its analysis settings may change. Its
+ * copies stay loaded, so both calls are only a change to the catalog.
+ */
+public final class OpenCloseEndpoints {
+    private final CatalogEditor editor;
+    private final HealthWatch health;
+
+    public OpenCloseEndpoints(CatalogEditor editor, HealthWatch health) {
+        this.editor = editor;
+        this.health = health;
+    }
+
+    public List<Route> routes() {
+        return Stream.of("close", "open")
+                .map(verb -> IndexEndpoints.changing("indices." + verb)
+                        .on("POST", "/{index}/_" + verb)
+                        .params("wait_for_active_shards")
+                        .to(request -> change(request, verb.equals("close"))))
+                .toList();
+    }
+
+    private CompletableFuture<RestResponse> change(RestRequest request, boolean close) {
+        IndexExpression expression =
+                IndexExpression.explicit(request).andClosed().withOptions(request);
+        String activeCopies = request.param("wait_for_active_shards", close ? "0" : "1");
+        Duration timeout = CatalogEditor.timeout(request);
+        Map<String, Integer> needed = new ConcurrentSkipListMap<>();
+        UnaryOperator<Catalog> change = catalog -> {
+            needed.clear();
+            return CatalogEditor.changeEach(catalog, expression.indices(catalog), index -> {
+                needed.put(index.name(), IndexLifecycle.neededCopies(activeCopies, index));
+                return index.closed() == close
+                        ? index
+                        : CatalogEditor.changeable(index).withClosed(close);
+            });
+        };
+        Predicate<ClusterHealth> enough = now -> now.shards()
+                .allMatch(shard -> shard.active()
+                        >= needed.getOrDefault(shard.primary().index().name(), 0));
+        return editor.store(change, CatalogEditor.storeTimeout(request))
+                .thenCompose(stored -> health.await(IndexExpression.EVERYTHING, enough, timeout)
+                        .thenCombine(editor.acknowledgment(stored, timeout), (last, acknowledged) -> {
+                            ObjectNode answer = Json.object()
+                                    .put("acknowledged", acknowledged)
+                                    .put("shards_acknowledged", enough.test(last));
+                            if (close) {
+                                ObjectNode indices = answer.putObject("indices");
+                                needed.keySet()
+                                        .forEach(name -> indices.putObject(name).put("closed", true));
+                            }
+                            return RestResponse.ok(answer);
+                        }));
+    }
+}

@@ -1,0 +1,95 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.rest.TimeValues;
+import io.sluice.source.Wildcards;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index setting that Sluice honours. Any other is refused.
+ *
+ * @param name without the leading {@code index.}; it may be a pattern
+ * @param fallback its default, if that can be written down
+ * @param dynamic whether it can change once the index exists
+ * @param check is given the full name and the value, and throws a 400 for a bad value
+ */
+record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsumer<String, JsonNode> check) {
+    static final String SHARDS = "number_of_shards";
+    static final String ROUTING_SHARDS = "number_of_routing_shards";
+    static final String REPLICAS = "number_of_replicas";
+    static final String REFRESH = "refresh_interval";
+    static final String READ_ONLY = "blocks.read_only";
+
+    private static final int ANY = Integer.MAX_VALUE;
+
+    static final List<Setting> ALL = List.of(
+            new Setting(SHARDS, "1", false, between(1, IndexMetadata.MAX_SHARDS)),
+            new Setting(ROUTING_SHARDS, null, false, between(1, ANY)),
+            new Setting(REPLICAS, "1", true, between(0, 1000)),
+            new Setting(REFRESH, "1s", true, Setting::checkRefresh),
+            new Setting("max_result_window", "10000", true, between(1, ANY)),
+            new Setting("max_terms_count", "65536", true, between(1, ANY)),
+            new Setting("max_ngram_diff", "1", true, between(0, ANY)),
+            new Setting("max_shingle_diff", "3", true, between(0, ANY)),
+            new Setting("mapping.total_fields.limit", "1000", true, between(0, ANY)),
+            new Setting("mapping.depth.limit", "20", true, between(1, ANY)),
+            new Setting("mapping.coerce", "true", false, Setting::checkFlag),
+            new Setting("mapping.ignore_malformed", "false", false, Setting::checkFlag),
+            new Setting("blocks.write", "false", true, Setting::checkFlag),
+            new Setting(READ_ONLY, "false", true, Setting::checkFlag),
+            // The mapping's compiler checks these two.
+            new Setting("query.default_field", "*", true, (_, _) -> {}),
+            new Setting("analysis.*", null, false, (_, _) -> {}),
+            // An index definition brought from OpenSearch may spell out what Sluice always does.
+            new Setting("replication.type", "SEGMENT", false, only("SEGMENT")),
+            new Setting("translog.durability", "request", true, only("request")),
+            new Setting("auto_expand_replicas", "false", true, only("false")),
+            new Setting("codec", "default", false, only("default")),
+            // This chooses among OpenSearch's ways to run a search, and changes no answer.
+            new Setting("search.concurrent_segment_search.mode", null, true, only("auto", "all", "none")));
+
+    static Setting named(String name) {
+        return ALL.stream()
+                .filter(setting -> Wildcards.matches(setting.name, name))
+                .findFirst()
+                .orElseThrow(
+                        () -> SluiceException.illegalArgument("unknown or unsupported setting [index." + name + "]"));
+    }
+
+    private static BiConsumer<String, JsonNode> between(int min, int max) {
+        return (name, value) -> {
+            String text = Bodies.scalar(value, name);
+            if (!text.matches("\\d{1,10}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
+                throw badValue(name, text, "must be >= " + min + " and <= " + max);
+            }
+        };
+    }
+
+    private static BiConsumer<String, JsonNode> only(String... supported) {
+        return (name, value) -> {
+            String text = Bodies.scalar(value, name);
+            if (Stream.of(supported).noneMatch(text::equalsIgnoreCase)) {
+                throw badValue(name, text, "supports only " + List.of(supported));
+            }
+        };
+    }
+
+    private static void checkFlag(String name, JsonNode value) {
+        Bodies.flag(value, name);
+    }
+
+    private static void checkRefresh(String name, JsonNode value) {
+        String text = Bodies.scalar(value, name);
+        if (TimeValues.parse(name, text).toMillis() == 0) throw badValue(name, text, "must be -1 or at least 1ms");
+    }
+
+    private static SluiceException badValue(String name, String value, String rule) {
+        return SluiceException.illegalArgument(
+                "Failed to parse value [" + value + "] for setting [" + name + "] " + rule);
+    }
+}

@@ -1,0 +1,47 @@
+package io.sluice.rest.document;
+
+import io.sluice.error.SluiceException;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that several document endpoints share, with OpenSearch's wording. */
+final class Checks {
+    static final int MAX_ID_BYTES = 512;
+
+    private Checks() {}
+
+    static SluiceException conflict(@Nullable String id, String reason) {
+        return new SluiceException(
+                409, "version_conflict_engine_exception", "[" + id + "]: version conflict, " + reason);
+    }
+
+    static void id(String id) {
+        if (id.isEmpty()) throw SluiceException.illegalArgument("if _id is specified it must not be empty");
+        wellFormed("_id", id);
+        int bytes = id.getBytes(StandardCharsets.UTF_8).length;
+        if (bytes > MAX_ID_BYTES) {
+            String shown = id.length() > 2 * MAX_ID_BYTES ? id.substring(0, MAX_ID_BYTES) + "..." : id;
+            throw SluiceException.invalid("id [" + shown + "] is too long, must be no longer than " + MAX_ID_BYTES
+                    + " bytes but was: " + bytes);
+        }
+    }
+
+    /** UTF-8 cannot hold half of a surrogate pair, so two such ids would become the same one. */
+    static void wellFormed(String name, String text) {
+        for (int i = 0; i < text.length(); ) {
+            int c = text.codePointAt(i);
+            if (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE) {
+                throw SluiceException.illegalArgument("[" + name + "] has an unpaired surrogate at position " + i);
+            }
+            i += Character.charCount(c);
+        }
+    }
+
+    static String versionType(String text) {
+        return switch (text) {
+            case "internal", "external", "external_gte" -> text;
+            case "external_gt" -> "external";
+            default -> throw SluiceException.illegalArgument("No version type match [" + text + "]");
+        };
+    }
+}

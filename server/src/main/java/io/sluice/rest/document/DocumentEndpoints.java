@@ -1,0 +1,54 @@
+package io.sluice.rest.document;
+
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schemas;
+import io.sluice.rest.IndexCreator;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.Route;
+import io.sluice.security.Role;
+import io.sluice.write.Document;
+import io.sluice.write.route.WriteRouter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Every route of this package. */
+public final class DocumentEndpoints {
+    private final List<Route> routes = new ArrayList<>();
+    private final Dispatcher dispatcher;
+
+    public DocumentEndpoints(WriteRouter router, IndexResolver resolver, IndexCreator creator, Schemas schemas) {
+        dispatcher = new Dispatcher(router, resolver, creator, schemas);
+        routes.addAll(new WriteEndpoints(dispatcher).routes());
+        routes.addAll(new GetEndpoints(dispatcher).routes());
+        routes.addAll(new PublishEndpoints(router, resolver).routes());
+        routes.add(Route.named("delete_by_query", Role.WRITE)
+                .on("POST", "/{index}/_delete_by_query")
+                .params("routing", "conflicts", "max_docs", "refresh", "wait_for_completion")
+                .params(IndexExpression.PARAMS)
+                .body()
+                .to(request -> new DeleteByQuery(router, request)
+                        .start(resolver.resolve(
+                                IndexExpression.explicit(request).withOptions(request)))));
+    }
+
+    /** See {@link io.sluice.rest.Sources}. */
+    public CompletableFuture<Optional<byte[]>> source(String index, String id, @Nullable String routing) {
+        GetRequest get = new GetRequest(new RestRequest("GET", Map.of("index", index, "id", id), new byte[0]));
+        get.routing = routing;
+        return dispatcher.get(List.of(get), false).thenApply(_ -> {
+            SluiceException error = get.error();
+            if (error != null) throw error;
+            return Optional.ofNullable(get.found()).map(Document::source);
+        });
+    }
+
+    public List<Route> routes() {
+        return List.copyOf(routes);
+    }
+}

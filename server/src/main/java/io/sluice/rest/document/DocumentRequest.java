@@ -1,0 +1,69 @@
+package io.sluice.rest.document;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.Schemas;
+import io.sluice.rest.IndexTarget;
+import io.sluice.source.SourceFilter;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.route.WriteRouter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One document's part of a request, from its parsing to its answer. One thread at a time works on it. */
+abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
+    /** As the client named it, until it is resolved. */
+    @Nullable
+    String index;
+
+    @Nullable
+    String id;
+
+    @Nullable
+    String routing;
+
+    @Nullable
+    SourceFilter sourceFilter;
+
+    @Nullable
+    Schema schema;
+
+    WriteRouter.@Nullable Item item;
+
+    @Nullable
+    Outcome outcome;
+
+    abstract Operation operation(String checkedId, @Nullable String checkedRouting);
+
+    /** The error to report, if the outcome is one. */
+    abstract @Nullable SluiceException error();
+
+    /** The first problem is the one that is reported. */
+    void fail(SluiceException cause) {
+        if (outcome == null) outcome = new Outcome.Failed(cause);
+    }
+
+    WriteRouter.Item resolve(IndexTarget target, Schemas schemas) {
+        index = target.index().name();
+        schema = schemas.of(target.index());
+        String key = target.documentRouting(routing == null || routing.isEmpty() ? null : routing);
+        if (key != null) {
+            Checks.wellFormed("routing", key);
+        } else if (schema.routingRequired()) {
+            throw new SluiceException(
+                    400, "routing_missing_exception", "routing is required for [" + index + "]/[" + id + "]");
+        }
+        item = WriteRouter.Item.of(target.index(), operation(Objects.requireNonNull(id), key));
+        return item;
+    }
+
+    /** Adds the index and shard to an error, as far as they are known. */
+    ObjectNode locate(ObjectNode error) {
+        if (item == null) return error;
+        return error.put("index", index)
+                .put("shard", Integer.toString(item.shard().number()))
+                .put("index_uuid", item.shard().indexUuid());
+    }
+}

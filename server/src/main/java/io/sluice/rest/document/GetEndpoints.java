@@ -1,0 +1,128 @@
+package io.sluice.rest.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.id.Token;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.security.Role;
+import io.sluice.write.Document;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Get, exists, source and multi-get. The primary answers them all, whatever the {@code preference}. */
+final class GetEndpoints {
+    private static final int MAX_DOCS = 10_000;
+    private static final List<String> COMMON =
+            List.of("routing", "preference", "realtime", "refresh", "_source", "_source_includes", "_source_excludes");
+
+    private final Dispatcher dispatcher;
+
+    GetEndpoints(Dispatcher dispatcher) {
+        this.dispatcher = dispatcher;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                route("get")
+                        .on("GET HEAD", "/{index}/_doc/{id}")
+                        .params("version", "version_type", "stored_fields", "token")
+                        .to(this::get),
+                route("get_source")
+                        .on("GET HEAD", "/{index}/_source/{id}")
+                        .params("version", "version_type")
+                        .to(this::source),
+                route("mget")
+                        .on("GET POST", "/_mget", "/{index}/_mget")
+                        .params("stored_fields", "token")
+                        .body()
+                        .failsByItem()
+                        .to(this::multiGet));
+    }
+
+    private static Route.Builder route(String name) {
+        return Route.named(name, Role.READ).params(COMMON);
+    }
+
+    private CompletableFuture<RestResponse> get(RestRequest request) {
+        GetRequest get = new GetRequest(request);
+        return send(List.of(get), request, token -> Answers.single(get, token, get::writeFields));
+    }
+
+    private CompletableFuture<RestResponse> source(RestRequest request) {
+        GetRequest get = new GetRequest(request);
+        if (!get.effectiveFilter().enabled()) throw SluiceException.invalid("fetching source can not be disabled");
+        return send(List.of(get), request, _ -> {
+            SluiceException error = get.error();
+            if (error != null) throw error;
+            Document found = get.found();
+            if (found == null)
+                throw new SluiceException(
+                        404, "resource_not_found_exception", "Document not found [" + get.index + "]/[" + get.id + "]");
+            return RestResponse.json(200, get.effectiveFilter().apply(Objects.requireNonNull(found.source())));
+        });
+    }
+
+    private CompletableFuture<RestResponse> multiGet(RestRequest request) {
+        List<GetRequest> gets = parse(request);
+        return send(
+                gets,
+                request,
+                token -> Answers.object(token, out -> {
+                    out.writeArrayFieldStart("docs");
+                    for (GetRequest get : gets) writeEntry(out, get);
+                    out.writeEndArray();
+                    return 200;
+                }));
+    }
+
+    private static List<GetRequest> parse(RestRequest request) {
+        List<GetRequest> gets = new ArrayList<>();
+        request.json().forEachEntry((key, entries) -> {
+            if (!entries.isArray() || !(key.equals("docs") || key.equals("ids"))) {
+                throw SluiceException.parsing("unexpected key [" + key + "], expected [docs] or [ids] with an array");
+            }
+            if (gets.size() + entries.size() > MAX_DOCS)
+                throw SluiceException.invalid("a multi-get may name " + MAX_DOCS + " documents");
+            for (JsonNode entry : entries) {
+                GetRequest get = new GetRequest(request);
+                if (key.equals("ids")) get.set("_id", entry);
+                else if (entry.isObject()) entry.forEachEntry(get::set);
+                else throw SluiceException.illegalArgument("docs array element should include an object");
+                if (get.index == null) throw SluiceException.invalid("index is missing for doc " + gets.size());
+                if (get.id == null) throw SluiceException.invalid("id is missing for doc " + gets.size());
+                gets.add(get);
+            }
+        });
+        if (gets.isEmpty()) throw SluiceException.invalid("no documents to get");
+        return gets;
+    }
+
+    private static void writeEntry(JsonGenerator out, GetRequest get) throws IOException {
+        out.writeStartObject();
+        SluiceException error = get.error();
+        if (error == null) {
+            get.writeFields(out);
+        } else {
+            out.writeStringField("_index", get.index);
+            out.writeStringField("_id", get.id);
+            out.writePOJOField("error", Answers.errorBody(get, error).get("error"));
+        }
+        out.writeEndObject();
+    }
+
+    private CompletableFuture<RestResponse> send(
+            List<GetRequest> gets, RestRequest request, Function<@Nullable Token, RestResponse> answer) {
+        Token presented = request.token();
+        return dispatcher
+                .get(gets, request.flag("refresh", false))
+                .thenApply(token -> answer.apply(presented == null ? null : presented.merge(token)));
+    }
+}

@@ -1,0 +1,130 @@
+package io.sluice.rest.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.ShownField;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.rest.RestRequest;
+import io.sluice.source.SourceFilter;
+import io.sluice.write.Condition;
+import io.sluice.write.Document;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One get, from a URL or from an entry of a multi-get. */
+final class GetRequest extends DocumentRequest {
+    private final boolean realtime;
+    private @Nullable List<String> storedFields;
+    private @Nullable Long version;
+
+    GetRequest(RestRequest request) {
+        index = request.param("index");
+        id = request.param("id");
+        routing = request.param("routing");
+        sourceFilter = request.sourceFilter();
+        realtime = request.flag("realtime", true);
+        if (request.has("stored_fields")) storedFields = request.list("stored_fields");
+        if (request.has("version")) version = request.number("version", 0);
+        // Reads compare versions for equality whatever their type.
+        Checks.versionType(request.param("version_type", "internal"));
+    }
+
+    /** Sets an option by its name in an entry of a multi-get. */
+    void set(String name, JsonNode value) {
+        if (value.isNull()) return;
+        switch (name) {
+            case "_index" -> index = text(name, value);
+            case "_id" -> id = text(name, value);
+            case "routing" -> routing = text(name, value);
+            case "version" -> version = RestRequest.parseNumber(name, text(name, value));
+            case "version_type" -> Checks.versionType(text(name, value));
+            case "_source" -> sourceFilter = SourceFilter.fromJson(value);
+            case "stored_fields" ->
+                storedFields = (value.isArray() ? value.valueStream() : Stream.of(value))
+                        .map(field -> text(name, field))
+                        .toList();
+            default ->
+                throw new SluiceException(
+                        400, "parse_exception", "failed to parse multi get request. unknown field [" + name + "]");
+        }
+    }
+
+    private static String text(String name, JsonNode value) {
+        if (!value.isValueNode()) throw SluiceException.parsing("[" + name + "] must be a string or a number");
+        return value.asText();
+    }
+
+    @Override
+    Operation operation(String checkedId, @Nullable String checkedRouting) {
+        Checks.wellFormed("_id", checkedId);
+        return new Operation(checkedId, checkedRouting, Condition.NONE, new Operation.Get(realtime));
+    }
+
+    @Nullable
+    Document found() {
+        return outcome instanceof Outcome.Found found ? found.document() : null;
+    }
+
+    @Override
+    @Nullable
+    SluiceException error() {
+        if (outcome instanceof Outcome.Failed failed) return failed.cause();
+        Document found = found();
+        if (found == null || version == null || version == found.revision().version()) return null;
+        return Checks.conflict(
+                id,
+                "current version [" + found.revision().version() + "] is different than the one provided [" + version
+                        + "]");
+    }
+
+    /** Naming stored fields turns the source off, unless it is asked for too. */
+    SourceFilter effectiveFilter() {
+        if (sourceFilter != null) return sourceFilter;
+        return storedFields == null || storedFields.contains("_source") ? SourceFilter.ALL : SourceFilter.NONE;
+    }
+
+    /** Writes the fields of an answer that is no error, and returns its status. */
+    int writeFields(JsonGenerator out) throws IOException {
+        out.writeStringField("_index", index);
+        out.writeStringField("_id", id);
+        Document found = found();
+        if (found == null) {
+            out.writeBooleanField("found", false);
+            return 404;
+        }
+        byte[] source = Objects.requireNonNull(found.source());
+        out.writeNumberField("_version", found.revision().version());
+        Answers.writeSeqNo(out, found.revision());
+        if (found.routing() != null) out.writeStringField("_routing", found.routing());
+        out.writeBooleanField("found", true);
+        if (effectiveFilter().enabled())
+            Answers.writeSource(out, effectiveFilter().apply(source));
+        if (storedFields != null) {
+            ObjectNode fields = stored(storedFields, Objects.requireNonNull(schema), Json.parse(source));
+            if (!fields.isEmpty()) out.writePOJOField("fields", fields);
+        }
+        return 200;
+    }
+
+    /** No field is stored apart from the source, so this reads those that are mapped with {@code store} from there. */
+    private static ObjectNode stored(List<String> patterns, Schema schema, JsonNode source) {
+        ObjectNode fields = Json.object();
+        patterns.stream()
+                .flatMap(pattern -> schema.fieldsMatching(pattern).stream())
+                .filter(MappedField::stored)
+                .forEach(field -> {
+                    List<JsonNode> values = ShownField.of(field, null).inSource(schema, source);
+                    if (!values.isEmpty()) fields.putArray(field.name()).addAll(values);
+                });
+        return fields;
+    }
+}

@@ -1,0 +1,71 @@
+package io.sluice.rest.document;
+
+import io.sluice.error.SluiceException;
+import io.sluice.json.RawJson;
+import io.sluice.rest.RestRequest;
+import io.sluice.source.SourceFilter;
+import io.sluice.write.Operation;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.util.automaton.LevenshteinAutomata;
+import org.apache.lucene.util.automaton.Operations;
+
+/** Reads the body of an update. */
+final class UpdateBody {
+    private static final List<String> KEYS =
+            List.of("doc", "upsert", "doc_as_upsert", "detect_noop", "_source", "if_seq_no", "if_primary_term");
+
+    private UpdateBody() {}
+
+    /** Options that the URL or the action line could have given too are set on {@code request}. */
+    static Operation.Update parse(RawJson body, WriteRequest request) {
+        if (body.length() == 0) throw SluiceException.invalid("script or doc is missing");
+        byte[] changes = null;
+        byte[] upsert = null;
+        boolean docAsUpsert = false;
+        boolean detectNoop = true;
+        for (Map.Entry<String, RawJson> member : body.members().entrySet()) {
+            String key = member.getKey();
+            RawJson value = member.getValue();
+            switch (key) {
+                case "doc" -> changes = object(key, value);
+                case "upsert" -> upsert = object(key, value);
+                case "doc_as_upsert" -> docAsUpsert = flag(key, value);
+                case "detect_noop" -> detectNoop = flag(key, value);
+                case "_source" -> request.sourceFilter = SourceFilter.fromJson(value.tree());
+                case "if_seq_no", "if_primary_term" ->
+                    request.set(key, value.tree().asText());
+                case "script", "scripted_upsert" ->
+                    throw SluiceException.illegalArgument(
+                            "[" + key + "] is not supported in updates; send the changes as [doc]");
+                default -> throw malformed("unknown field [" + key + "]" + suggestion(key));
+            }
+        }
+        if (changes == null) throw SluiceException.invalid("script or doc is missing");
+        boolean returnSource = request.sourceFilter != null && request.sourceFilter.enabled();
+        return new Operation.Update(changes, docAsUpsert ? changes : upsert, detectNoop, returnSource);
+    }
+
+    private static byte[] object(String key, RawJson value) {
+        if (!value.isObject()) throw malformed("[" + key + "] must be an object");
+        return value.toBytes();
+    }
+
+    private static boolean flag(String key, RawJson value) {
+        String text = value.tree().asText();
+        if (text.isEmpty()) throw malformed("[" + key + "] must be true or false");
+        return RestRequest.parseFlag(key, text);
+    }
+
+    private static String suggestion(String key) {
+        return KEYS.stream()
+                .filter(known -> Operations.run(new LevenshteinAutomata(known, true).toAutomaton(1), key))
+                .findFirst()
+                .map(known -> " did you mean [" + known + "]?")
+                .orElse("");
+    }
+
+    private static SluiceException malformed(String problem) {
+        return new SluiceException(400, "x_content_parse_exception", "[UpdateRequest] " + problem);
+    }
+}

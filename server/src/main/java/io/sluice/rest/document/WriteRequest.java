@@ -1,0 +1,224 @@
+package io.sluice.rest.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.sluice.error.SluiceException;
+import io.sluice.json.RawJson;
+import io.sluice.rest.IndexTarget;
+import io.sluice.rest.RestRequest;
+import io.sluice.write.Condition;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.Revision;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One write, from a URL or from a bulk's lines. A wrong value fails it alone. */
+final class WriteRequest extends DocumentRequest {
+    enum Verb {
+        INDEX,
+        CREATE,
+        UPDATE,
+        DELETE;
+
+        final String label = name().toLowerCase(Locale.ROOT);
+
+        static @Nullable Verb named(String label) {
+            for (Verb verb : values()) {
+                if (verb.label.equals(label)) return verb;
+            }
+            return null;
+        }
+    }
+
+    private Verb verb;
+    private Operation.Action action = new Operation.Delete();
+    private Condition condition = Condition.NONE;
+    private @Nullable Long version;
+    private String versionType = "internal";
+    private @Nullable Long ifSeqNo;
+    private @Nullable Long ifPrimaryTerm;
+    private boolean requireAlias;
+
+    WriteRequest(Verb verb) {
+        this.verb = verb;
+    }
+
+    Verb verb() {
+        return verb;
+    }
+
+    /** Sets an option by its name in a bulk's action line, and returns false if there is no such option. */
+    boolean set(String name, String value) {
+        try {
+            switch (name) {
+                case "_index" -> index = value;
+                case "_id" -> id = value;
+                case "routing" -> routing = value;
+                case "version" -> version = RestRequest.parseNumber(name, value);
+                case "version_type" -> versionType = Checks.versionType(value);
+                case "if_seq_no" -> ifSeqNo = RestRequest.parseNumber(name, value);
+                case "if_primary_term" -> ifPrimaryTerm = RestRequest.parseNumber(name, value);
+                case "require_alias" -> requireAlias = value.isEmpty() || RestRequest.parseFlag(name, value);
+                case "op_type" -> setOpType(value);
+                // An update reads and writes in one step, so it never has a conflict to retry.
+                case "retry_on_conflict" -> RestRequest.parseNumber(name, value);
+                case "pipeline" -> {
+                    if (!value.equals("_none"))
+                        throw SluiceException.illegalArgument("pipeline with id [" + value + "] does not exist");
+                }
+                default -> {
+                    return false;
+                }
+            }
+        } catch (SluiceException e) {
+            fail(e);
+        }
+        return true;
+    }
+
+    private void setOpType(String value) {
+        if (verb == Verb.INDEX && value.equals("create")) verb = Verb.CREATE;
+        if (!value.equals(verb.label)) {
+            throw SluiceException.illegalArgument(
+                    "opType must be " + (verb == Verb.INDEX ? "'create' or 'index'" : "'" + verb.label + "'")
+                            + ", found: [" + value + "]");
+        }
+    }
+
+    /** Takes the body, after every option, and checks the whole. A delete's body is empty. */
+    void finish(RawJson body) {
+        if (outcome != null) return;
+        try {
+            if (index == null) throw SluiceException.invalid("index is missing");
+            if (id != null) Checks.id(id);
+            Operation.requireWithinLimit(String.valueOf(id), body.length());
+            action = switch (verb) {
+                case INDEX, CREATE -> new Operation.Index(source(body));
+                case UPDATE -> UpdateBody.parse(body, this);
+                case DELETE -> action;
+            };
+            condition = condition();
+            if (id == null) id = generateId();
+        } catch (SluiceException e) {
+            fail(e);
+        }
+    }
+
+    private static byte[] source(RawJson body) {
+        if (body.isObject()) return body.toBytes();
+        String problem = body.length() == 0 ? "document is empty" : "a document must be a JSON object";
+        throw SluiceException.mapping("failed to parse, " + problem);
+    }
+
+    private String generateId() {
+        if (verb == Verb.UPDATE || verb == Verb.DELETE) throw SluiceException.invalid("id is missing");
+        if (version != null || ifSeqNo != null)
+            throw SluiceException.invalid("an id must be provided if version type or value are set");
+        condition = Condition.ABSENT;
+        return GeneratedIds.next();
+    }
+
+    private Condition condition() {
+        boolean external = !versionType.equals("internal");
+        boolean compare = ifSeqNo != null || ifPrimaryTerm != null;
+        if (verb == Verb.CREATE) {
+            if (external)
+                throw SluiceException.invalid("create operations only support internal versioning. use index instead");
+            if (version != null)
+                throw SluiceException.invalid("create operations do not support explicit versions. use index instead");
+            if (compare)
+                throw SluiceException.invalid("create operations do not support compare and set. use index instead");
+            return Condition.ABSENT;
+        }
+        if (external ? verb == Verb.UPDATE : version != null) {
+            throw SluiceException.invalid(
+                    "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead");
+        }
+        if (!external) return compare ? compareAndSet() : Condition.NONE;
+        if (compare) throw SluiceException.invalid("compare and write operations can not use versioning");
+        if (version == null || version < 0) {
+            throw SluiceException.invalid("illegal version value [" + (version == null ? -3 : version)
+                    + "] for version type [" + versionType.toUpperCase(Locale.ROOT) + "]");
+        }
+        return new Condition(
+                versionType.equals("external") ? Condition.Kind.EXTERNAL : Condition.Kind.EXTERNAL_GTE, version, 0);
+    }
+
+    private Condition compareAndSet() {
+        if (ifSeqNo == null)
+            throw SluiceException.invalid("ifSeqNo is unassigned, but primary term is [" + ifPrimaryTerm + "]");
+        if (ifSeqNo < 0)
+            throw SluiceException.illegalArgument("sequence numbers must be non negative. got [" + ifSeqNo + "].");
+        if (ifPrimaryTerm == null || ifPrimaryTerm <= 0)
+            throw SluiceException.invalid(
+                    "ifSeqNo is set, but primary term is [" + (ifPrimaryTerm == null ? 0 : ifPrimaryTerm) + "]");
+        if (action instanceof Operation.Update update && update.upsert() != null) {
+            throw SluiceException.invalid("compare and write operations can not be used with upsert");
+        }
+        return new Condition(Condition.Kind.SEQ_NO, ifSeqNo, ifPrimaryTerm);
+    }
+
+    /** A delete does so only to leave the marker of an external version. */
+    boolean createsIndex() {
+        return !requireAlias && (verb != Verb.DELETE || version != null);
+    }
+
+    /** Checks {@code require_alias}, given what the name stands for, or null if nothing. */
+    void checkAlias(@Nullable IndexTarget target) {
+        if (requireAlias
+                && verb != Verb.DELETE
+                && (target == null || target.aliases().isEmpty())) {
+            fail(new SluiceException(
+                    404,
+                    SluiceException.INDEX_NOT_FOUND,
+                    "no such index [" + index + "] and [require_alias] request flag is [true] and [" + index
+                            + "] is not an alias"));
+        }
+    }
+
+    @Override
+    Operation operation(String checkedId, @Nullable String checkedRouting) {
+        return new Operation(checkedId, checkedRouting, condition, action);
+    }
+
+    @Override
+    @Nullable
+    SluiceException error() {
+        return switch (Objects.requireNonNull(outcome)) {
+            case Outcome.Written _, Outcome.Found _ -> null;
+            case Outcome.Missing _ ->
+                new SluiceException(404, "document_missing_exception", "[" + id + "]: document missing");
+            case Outcome.Conflict conflict -> Checks.conflict(id, condition.explain(conflict));
+            case Outcome.Failed failed -> failed.cause();
+        };
+    }
+
+    /** Writes the fields of an answer that is no error, and returns its status. */
+    int writeFields(JsonGenerator out, boolean forcedRefresh) throws IOException {
+        Outcome.Written written = (Outcome.Written) Objects.requireNonNull(outcome);
+        Revision revision = written.revision();
+        boolean noop = written.result() == Outcome.Result.NOOP;
+        out.writeStringField("_index", index);
+        out.writeStringField("_id", id);
+        out.writeNumberField("_version", revision.version());
+        out.writeStringField("result", written.result().name().toLowerCase(Locale.ROOT));
+        if (forcedRefresh && !noop) out.writeBooleanField("forced_refresh", true);
+        Answers.writeShards(out, noop ? 0 : 1);
+        Answers.writeSeqNo(out, revision);
+        byte[] source = written.source();
+        if (source != null && sourceFilter != null) {
+            out.writeObjectFieldStart("get");
+            Answers.writeSeqNo(out, revision);
+            out.writeBooleanField("found", true);
+            Answers.writeSource(out, sourceFilter.apply(source));
+            out.writeEndObject();
+        }
+        return switch (written.result()) {
+            case CREATED -> 201;
+            case NOT_FOUND -> 404;
+            case UPDATED, DELETED, NOOP -> 200;
+        };
+    }
+}

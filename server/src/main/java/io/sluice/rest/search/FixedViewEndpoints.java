@@ -1,0 +1,191 @@
+package io.sluice.rest.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.capacity.Cancellable;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.search.answer.Answer;
+import io.sluice.search.answer.AnswerStyle;
+import io.sluice.search.request.SearchBody;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.syntax.Options;
+import io.sluice.search.view.FixedViews;
+import io.sluice.search.view.FixedViews.Kind;
+import io.sluice.security.Role;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** The routes of scrolls and points in time. */
+final class FixedViewEndpoints {
+    private static final String ALL = "_all";
+    private static final int MAX_IDS = 1_000;
+    private static final SearchBody NOTHING =
+            new SearchBody(Json.toBytes(Json.object().put("size", 0).put("track_total_hits", false)));
+
+    private final Searches searches;
+    private final FixedViews views;
+
+    FixedViewEndpoints(Searches searches) {
+        this.searches = searches;
+        this.views = searches.service().fixedViews();
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.named("scroll", Role.READ)
+                        .on("GET POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
+                        .params("scroll", "scroll_id", "rest_total_hits_as_int")
+                        .body()
+                        .to(this::nextPage),
+                Route.named("clear_scroll", Role.READ)
+                        .on("DELETE", "/_search/scroll", "/_search/scroll/{scroll_id}")
+                        .params("scroll_id")
+                        .body()
+                        .to(this::clearScrolls),
+                Route.named("create_pit", Role.READ)
+                        .on("POST", "/{index}/_search/point_in_time")
+                        .params(IndexExpression.PARAMS)
+                        .params(
+                                "keep_alive",
+                                "routing",
+                                "preference",
+                                "allow_partial_pit_creation",
+                                "max_staleness",
+                                "token")
+                        .to(this::openPointInTime),
+                Route.named("delete_pit", Role.READ)
+                        .on("DELETE", "/_search/point_in_time")
+                        .body()
+                        .to(request -> closePointsInTime(ids(request, "pit_id"))),
+                Route.named("delete_all_pits", Role.READ)
+                        .on("DELETE", "/_search/point_in_time/_all")
+                        .to(_ -> closePointsInTime(List.of(ALL))),
+                Route.named("get_all_pits", Role.READ)
+                        .on("GET", "/_search/point_in_time/_all")
+                        .to(_ -> listPointsInTime()));
+    }
+
+    CompletableFuture<RestResponse> openScroll(SearchParameters parameters) {
+        SearchBody body = searches.body(parameters, true);
+        SearchRequest request = body.request();
+        if (request.from() > 0) throw SluiceException.invalid("using [from] is not allowed in a scroll context");
+        if (request.size() == 0) throw SluiceException.invalid("[size] cannot be [0] in a scroll context");
+        if (request.countLimit() != SearchRequest.COUNT_ALL)
+            throw SluiceException.invalid("disabling [track_total_hits] is not allowed in a scroll context");
+        if (request.pointInTime() != null)
+            throw SluiceException.invalid("using [point in time] is not allowed in a scroll context");
+        if (!request.searchAfter().isEmpty())
+            throw SluiceException.invalid("`search_after` cannot be used in a scroll context.");
+        if (request.collapse() != null) throw SluiceException.invalid("cannot use `collapse` in a scroll context");
+        if (parameters.request().flag("request_cache", false))
+            throw SluiceException.invalid("[request_cache] cannot be used in a scroll context");
+        return open(Kind.SCROLL, parameters, body, "scroll", (_, json) -> json);
+    }
+
+    private CompletableFuture<RestResponse> open(
+            Kind kind,
+            SearchParameters parameters,
+            SearchBody body,
+            String keepAliveName,
+            BiFunction<Answer, byte[], byte[]> content) {
+        long keepAliveMillis = SearchParameters.keepAliveMillis(
+                keepAliveName, parameters.request().required(keepAliveName));
+        AnswerStyle style = parameters.style(body.request(), false);
+        return new RetriedSearch(searches, parameters, body, search -> views.open(kind, search, style, keepAliveMillis))
+                .respond(content, outdated -> views.close(FixedViews.idOf(outdated), kind));
+    }
+
+    private CompletableFuture<RestResponse> nextPage(RestRequest request) {
+        JsonOptions body = Options.of("scroll", request.json());
+        String id = body.text("scroll_id");
+        String keepAlive = body.text("scroll");
+        body.finish();
+        if (id == null) id = request.param("scroll_id");
+        if (id == null) throw SluiceException.invalid("scrollId is missing");
+        long keepAliveMillis =
+                SearchParameters.keepAliveMillis("scroll", keepAlive != null ? keepAlive : request.param("scroll"));
+        return Cancellable.map(
+                views.nextPage(id, keepAliveMillis, request.flag("rest_total_hits_as_int", false)),
+                page -> RestResponse.json(200, page));
+    }
+
+    private CompletableFuture<RestResponse> clearScrolls(RestRequest request) {
+        return close(Kind.SCROLL, ids(request, "scroll_id")).thenApply(closed -> {
+            int freed = Collections.frequency(closed.values(), true);
+            return RestResponse.json(
+                    freed == 0 ? 404 : 200, Json.object().put("succeeded", true).put("num_freed", freed));
+        });
+    }
+
+    private CompletableFuture<RestResponse> openPointInTime(RestRequest request) {
+        return open(Kind.POINT_IN_TIME, new SearchParameters(request), NOTHING, "keep_alive", (first, json) -> {
+            ObjectNode answer = Json.object().put("pit_id", FixedViews.idOf(first));
+            answer.setAll(((ObjectNode) Json.parse(json)).retain("_shards", "staleness_millis", "token"));
+            return Json.toBytes(
+                    answer.put("creation_time", first.search().task().nowMillis()));
+        });
+    }
+
+    private CompletableFuture<RestResponse> closePointsInTime(List<String> ids) {
+        return close(Kind.POINT_IN_TIME, ids).thenApply(closed -> {
+            ObjectNode answer = Json.object();
+            ArrayNode pits = answer.putArray("pits");
+            // As in OpenSearch, deleting one that is already gone succeeds.
+            closed.keySet()
+                    .forEach(id -> pits.addObject().put("successful", true).put("pit_id", id));
+            return RestResponse.ok(answer);
+        });
+    }
+
+    private CompletableFuture<RestResponse> listPointsInTime() {
+        return views.list(Kind.POINT_IN_TIME).thenApply(open -> {
+            ObjectNode answer = Json.object();
+            ArrayNode pits = answer.putArray("pits");
+            open.forEach(view -> pits.addObject()
+                    .put("pit_id", view.id())
+                    .put("creation_time", view.createdMillis())
+                    .put("keep_alive", view.keepAliveMillis()));
+            return RestResponse.ok(answer);
+        });
+    }
+
+    private static List<String> ids(RestRequest request, String name) {
+        JsonOptions body = Options.of(name, request.json());
+        List<String> inBody = body.list(name).stream().map(JsonNode::asText).toList();
+        body.finish();
+        List<String> ids = inBody.isEmpty() ? request.list(name) : inBody;
+        if (ids.isEmpty() || ids.size() > MAX_IDS)
+            throw SluiceException.invalid("[" + name + "] needs from 1 to " + MAX_IDS + " ids");
+        return ids;
+    }
+
+    /** Completes with whether each was open. */
+    private CompletableFuture<Map<String, Boolean>> close(Kind kind, List<String> ids) {
+        CompletableFuture<List<String>> named = ids.equals(List.of(ALL))
+                ? views.list(kind)
+                        .thenApply(open ->
+                                open.stream().map(FixedViews.Description::id).toList())
+                : CompletableFuture.completedFuture(ids);
+        return named.thenCompose(all -> {
+            Map<String, CompletableFuture<Boolean>> calls = new LinkedHashMap<>();
+            all.forEach(id -> calls.computeIfAbsent(id, _ -> views.close(id, kind)));
+            return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ -> {
+                        Map<String, Boolean> closed = new LinkedHashMap<>();
+                        calls.forEach((id, call) -> closed.put(id, call.join()));
+                        return closed;
+                    });
+        });
+    }
+}

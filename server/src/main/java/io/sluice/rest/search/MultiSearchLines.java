@@ -1,0 +1,78 @@
+package io.sluice.rest.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.rest.RestRequest;
+import io.sluice.search.request.SearchBody;
+import io.sluice.search.syntax.Options;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Reads the body of an {@code _msearch}. A malformed line fails the whole request. */
+final class MultiSearchLines {
+    private static final int MAX_SEARCHES = 1_000;
+
+    private MultiSearchLines() {}
+
+    static List<RetriedSearch> parse(Searches searches, RestRequest request) {
+        SearchBody.requireSmall(request.requiredBody());
+        Deque<String> lines = new String(request.body(), StandardCharsets.UTF_8)
+                .lines()
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        List<RetriedSearch> items = new ArrayList<>();
+        while (!lines.isEmpty()) {
+            String header = lines.remove();
+            while (!lines.isEmpty() && lines.element().isBlank()) lines.remove();
+            // A blank line is an empty header only before a body; before another header it is just a blank line.
+            if (header.isBlank() && (lines.isEmpty() || isHeader(lines))) continue;
+            if (lines.isEmpty())
+                throw SluiceException.illegalArgument("the last header of the msearch has no body after it");
+            if (items.size() == MAX_SEARCHES)
+                throw SluiceException.illegalArgument("an msearch may hold at most " + MAX_SEARCHES + " searches");
+            SearchParameters parameters = new SearchParameters(new RestRequest(
+                    request.method(),
+                    withHeader(request, header),
+                    lines.remove().getBytes(StandardCharsets.UTF_8)));
+            items.add(searches.of(parameters, searches.body(parameters, false), false));
+        }
+        if (items.isEmpty()) throw SluiceException.invalid("no requests added");
+        return items;
+    }
+
+    /** Whether the next line is a header. An empty object may be either, and is one if the lines then pair up. */
+    private static boolean isHeader(Deque<String> lines) {
+        JsonNode next = Json.parse(lines.element().getBytes(StandardCharsets.UTF_8));
+        if (next.isEmpty())
+            return lines.stream().filter(line -> !line.isBlank()).count() % 2 == 0;
+        return next.propertyStream().map(Map.Entry::getKey).anyMatch(key -> !key.equals("timeout") && isHeaderKey(key));
+    }
+
+    private static boolean isHeaderKey(String key) {
+        return key.equals("index") || SearchParameters.PER_SEARCH.contains(key);
+    }
+
+    private static Map<String, String> withHeader(RestRequest request, String line) {
+        Map<String, String> parameters = new HashMap<>(request.params());
+        if (line.isBlank()) return parameters;
+        JsonNode header = Json.parse(line.getBytes(StandardCharsets.UTF_8));
+        if (!header.isObject()) throw SluiceException.parsing("an msearch header must be a JSON object");
+        header.forEachEntry((key, value) -> {
+            if (!isHeaderKey(key) || Options.oneOrMany(value).stream().anyMatch(JsonNode::isContainerNode)) {
+                throw SluiceException.illegalArgument(
+                        "key [" + key + "] is not supported in the metadata section, or its value is not");
+            }
+            if (!value.isNull())
+                parameters.put(
+                        key,
+                        Options.oneOrMany(value).stream().map(JsonNode::asText).collect(Collectors.joining(",")));
+        });
+        return parameters;
+    }
+}

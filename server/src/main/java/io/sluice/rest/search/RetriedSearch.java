@@ -1,0 +1,98 @@
+package io.sluice.rest.search;
+
+import io.sluice.capacity.Cancellable;
+import io.sluice.error.SluiceException;
+import io.sluice.rest.RestResponse;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import io.sluice.search.answer.Answer;
+import io.sluice.search.gather.Search;
+import io.sluice.search.request.SearchBody;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One search of a client's. It starts again from its index names when events overtake it: an index that they stood for is
+ * deleted, or the answer has grown too old when it is about to leave. All its tries share one timeout.
+ */
+final class RetriedSearch {
+    private static final int MAX_RETRIES = 2;
+
+    private final Searches searches;
+    private final SearchParameters parameters;
+    private final SearchBody body;
+    private final Function<Search, CompletableFuture<Answer>> runner;
+    private final AtomicInteger retries = new AtomicInteger();
+
+    RetriedSearch(
+            Searches searches,
+            SearchParameters parameters,
+            SearchBody body,
+            Function<Search, CompletableFuture<Answer>> runner) {
+        this.searches = searches;
+        this.parameters = parameters;
+        this.body = body;
+        this.runner = runner;
+    }
+
+    CompletableFuture<RestResponse> respond() {
+        return respond((_, json) -> json, _ -> {});
+    }
+
+    /**
+     * @param content makes the response's body from an answer and its JSON
+     * @param discard is given each answer that has grown too old to be sent
+     */
+    CompletableFuture<RestResponse> respond(BiFunction<Answer, byte[], byte[]> content, Consumer<Answer> discard) {
+        return respond(answer(), content, discard);
+    }
+
+    private CompletableFuture<RestResponse> respond(
+            CompletableFuture<Answer> coming, BiFunction<Answer, byte[], byte[]> content, Consumer<Answer> discard) {
+        return Cancellable.map(coming, answer -> {
+            Answer.Rendered rendered = answer.render();
+            return RestResponse.json(200, content.apply(answer, rendered.body()))
+                    .withLastCheck(() -> {
+                        SluiceException tooOld = rendered.limit().passed();
+                        if (tooOld == null) return null;
+                        discard.accept(answer);
+                        return respond(insteadOf(answer, tooOld), content, discard);
+                    });
+        });
+    }
+
+    CompletableFuture<Answer> answer() {
+        return attempt(Moment.now(Clock.SYSTEM));
+    }
+
+    /** Fails for the given reason if there is no try or no time left. */
+    CompletableFuture<Answer> insteadOf(Answer outdated, SluiceException why) {
+        Search search = outdated.search();
+        return takeRetry(search) ? attempt(search.started()) : CompletableFuture.failedFuture(why);
+    }
+
+    private CompletableFuture<Answer> attempt(Moment started) {
+        return Cancellable.then(
+                searches.resolve(parameters, body, started),
+                search -> Cancellable.recover(
+                        runner.apply(search),
+                        failure -> lostAnIndex(failure) && takeRetry(search)
+                                // Another node may have been the first to hear of it.
+                                ? Cancellable.then(searches.resolver().latest(), _ -> attempt(started))
+                                : CompletableFuture.failedFuture(failure)));
+    }
+
+    /** A point in time stands for the same indices for good. */
+    private boolean lostAnIndex(Throwable failure) {
+        return failure instanceof SluiceException known
+                && known.type().equals(SluiceException.INDEX_NOT_FOUND)
+                && body.request().pointInTime() == null;
+    }
+
+    private boolean takeRetry(Search search) {
+        return search.timeLeft().isPositive() && retries.getAndIncrement() < MAX_RETRIES;
+    }
+}

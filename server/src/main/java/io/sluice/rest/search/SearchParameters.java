@@ -1,0 +1,99 @@
+package io.sluice.rest.search;
+
+import io.sluice.error.SluiceException;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.TimeValues;
+import io.sluice.search.answer.AnswerStyle;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.view.FixedViews;
+import io.sluice.shard.Freshness;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The URL parameters that say where and how to search, as opposed to what for. */
+record SearchParameters(RestRequest request) {
+    /** Those that an {@code _msearch} also takes for each of its searches. */
+    static final List<String> PER_SEARCH = Stream.concat(
+                    IndexExpression.PARAMS.stream(),
+                    Stream.of(
+                            "routing",
+                            "preference",
+                            "allow_partial_search_results",
+                            "max_staleness",
+                            "token",
+                            "checkpoints",
+                            "timeout",
+                            "search_type",
+                            "request_cache",
+                            "ignore_throttled",
+                            "ccs_minimize_roundtrips"))
+            .toList();
+
+    /** The last three tune OpenSearch's fan-out. They change no answer, and clients send them unasked. */
+    static final List<String> PER_REQUEST = List.of(
+            "typed_keys",
+            "rest_total_hits_as_int",
+            "max_concurrent_shard_requests",
+            "pre_filter_shard_size",
+            "batched_reduce_size");
+
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration MAX_KEEP_ALIVE = Duration.ofHours(24);
+
+    SearchParameters {
+        String searchType = request.param("search_type", "query_then_fetch");
+        if (!searchType.equals("query_then_fetch"))
+            throw SluiceException.illegalArgument("[search_type] does not support [" + searchType + "]");
+    }
+
+    boolean totalAsInt() {
+        return request.flag("rest_total_hits_as_int", false);
+    }
+
+    boolean allowPartial() {
+        return request.flag("allow_partial_search_results", false);
+    }
+
+    Duration maxStaleness() {
+        Duration limit = request.duration("max_staleness", Duration.ofMillis(Freshness.LIMIT_MILLIS));
+        if (!limit.isPositive()) throw SluiceException.illegalArgument("[max_staleness] must be more than zero");
+        return limit;
+    }
+
+    Duration timeout(SearchRequest body) {
+        Duration timeout = request.duration(
+                "timeout", body.timeout() == null ? DEFAULT_TIMEOUT : TimeValues.parse("timeout", body.timeout()));
+        return timeout.isPositive() ? timeout : DEFAULT_TIMEOUT;
+    }
+
+    AnswerStyle style(SearchRequest body, boolean countOnly) {
+        int counted = body.countLimit();
+        if (totalAsInt() && counted != SearchRequest.COUNT_ALL && counted != SearchRequest.COUNT_NONE) {
+            throw SluiceException.illegalArgument(
+                    "[rest_total_hits_as_int] cannot be used if the tracking of total hits is not accurate, got "
+                            + counted);
+        }
+        return new AnswerStyle(
+                countOnly,
+                request.flag("typed_keys", false),
+                totalAsInt(),
+                request.flag("checkpoints", false),
+                request.has("max_staleness"),
+                request.token());
+    }
+
+    /** {@link FixedViews#SAME_KEEP_ALIVE} for null. */
+    static long keepAliveMillis(String name, @Nullable String text) {
+        if (text == null) return FixedViews.SAME_KEEP_ALIVE;
+        Duration keepAlive = TimeValues.parse(name, text);
+        if (keepAlive.isNegative()) throw SluiceException.illegalArgument("[" + name + "] cannot be negative");
+        if (keepAlive.compareTo(MAX_KEEP_ALIVE) > 0) {
+            throw SluiceException.illegalArgument(
+                    "Keep alive for request (" + text + ") is too large. It must be less than (24h).");
+        }
+        return keepAlive.toMillis();
+    }
+}

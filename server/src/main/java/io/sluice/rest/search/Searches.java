@@ -1,0 +1,193 @@
+package io.sluice.rest.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.id.Token;
+import io.sluice.mapping.Schema;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.IndexTarget;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.Sources;
+import io.sluice.runtime.Moment;
+import io.sluice.search.SearchService;
+import io.sluice.search.answer.AnswerStyle;
+import io.sluice.search.gather.Preference;
+import io.sluice.search.gather.Search;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
+import io.sluice.search.request.SearchBody;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.request.SortKey;
+import io.sluice.search.request.TermsLookup;
+import io.sluice.write.Routing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a request's index names, routing and preference into the shards to search. */
+record Searches(SearchService service, IndexResolver resolver, Sources sources) {
+    private static final int DEFAULT_MAX_WINDOW = 10_000;
+
+    /** A collector reserves room for its whole window at once, so no index setting may go past this. */
+    private static final int LARGEST_WINDOW = 1_000_000;
+
+    SearchBody body(SearchParameters parameters, boolean countAll) {
+        return service.bodies()
+                .parse(BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
+    }
+
+    RetriedSearch of(SearchParameters parameters, SearchBody body, boolean countOnly) {
+        AnswerStyle style = parameters.style(body.request(), countOnly);
+        return new RetriedSearch(
+                this, parameters, body, search -> service.answers().to(search, style));
+    }
+
+    CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body, Moment started) {
+        if (!body.lookups().isEmpty())
+            return lookUpTerms(body).thenCompose(filled -> resolve(parameters, filled, started));
+        SearchRequest.PointInTime pointInTime = body.request().pointInTime();
+        return pointInTime == null
+                ? inIndices(parameters, body, started)
+                : inPointInTime(parameters, body, pointInTime, started);
+    }
+
+    /** One node fetches the values, so every shard filters by the same ones. */
+    private CompletableFuture<SearchBody> lookUpTerms(SearchBody body) {
+        Map<TermsLookup, CompletableFuture<Optional<byte[]>>> documents = new HashMap<>();
+        for (TermsLookup lookup : body.lookups())
+            documents.computeIfAbsent(lookup, _ -> sources.get(lookup.index(), lookup.id(), lookup.routing()));
+        // A large source must not be parsed on an I/O thread.
+        return CompletableFuture.allOf(documents.values().toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(_ -> TermsLookup.inline(
+                        body,
+                        lookup -> Objects.requireNonNull(documents.get(lookup)).join()));
+    }
+
+    private CompletableFuture<Search> inIndices(SearchParameters parameters, SearchBody body, Moment started) {
+        RestRequest request = parameters.request();
+        if (body.request().sort().stream().anyMatch(SortKey::isShardDoc))
+            throw SluiceException.invalid(
+                    "_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
+        Preference preference = Preference.parse(request.param("preference"));
+        Duration maxStaleness = parameters.maxStaleness();
+        Token token = Objects.requireNonNullElse(parameters.request().token(), Token.EMPTY);
+        return resolver.resolve(IndexExpression.of(request), maxStaleness).thenApply(targets -> {
+            for (IndexTarget target : targets) requireWindow(body.request(), target.index());
+            List<ShardRef> shards = shards(targets, request.routingKeys(), preference, token);
+            return search(parameters, body, shards, preference, maxStaleness.toMillis(), null, started);
+        });
+    }
+
+    private CompletableFuture<Search> inPointInTime(
+            SearchParameters parameters, SearchBody body, SearchRequest.PointInTime pointInTime, Moment started) {
+        for (String name : List.of("index", "routing", "preference", "max_staleness")) {
+            if (parameters.request().has(name))
+                throw SluiceException.invalid(
+                        "[" + (name.equals("index") ? "indices" : name) + "] cannot be used with point in time");
+        }
+        Token token = parameters.request().token();
+        if (token != null && !token.equals(Token.EMPTY))
+            throw SluiceException.invalid("a [token] cannot be presented to a point in time, only when it is opened");
+
+        return service.fixedViews()
+                .shardsOf(pointInTime.id(), SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()))
+                .thenApply(pinned -> {
+                    pinned.shards().stream()
+                            .map(shard -> shard.index().uuid())
+                            .distinct()
+                            .forEach(uuid -> requireWindow(
+                                    body.request(), resolver.cached().byUuid(uuid)));
+                    return search(
+                            parameters,
+                            body,
+                            pinned.shards(),
+                            Preference.DEFAULT,
+                            Task.ANY_AGE,
+                            pinned.lease(),
+                            started);
+                });
+    }
+
+    private Search search(
+            SearchParameters parameters,
+            SearchBody body,
+            List<ShardRef> shards,
+            Preference preference,
+            long maxAgeMillis,
+            Task.@Nullable Lease lease,
+            Moment started) {
+        Task task = new Task(
+                body,
+                System.currentTimeMillis(),
+                maxAgeMillis,
+                shards.size() > Search.MAX_NARROW_SHARDS,
+                lease,
+                null,
+                isMixed(body.request(), shards));
+        return new Search(
+                task, shards, preference, parameters.allowPartial(), parameters.timeout(body.request()), started);
+    }
+
+    private boolean isMixed(SearchRequest request, List<ShardRef> shards) {
+        if (request.searchAfter().isEmpty()) return false;
+        List<Schema> schemas = shards.stream()
+                .map(shard -> shard.index().uuid())
+                .distinct()
+                .map(resolver.cached()::byUuid)
+                .filter(Objects::nonNull)
+                .map(service.schemas()::of)
+                .toList();
+        return SortTypes.areMixed(request, schemas);
+    }
+
+    /** The index is null if it has been deleted, or is too new for this node to know. */
+    private static void requireWindow(SearchRequest request, @Nullable IndexMetadata index) {
+        int setting = index == null
+                ? DEFAULT_MAX_WINDOW
+                : index.settings().path("max_result_window").asInt(DEFAULT_MAX_WINDOW);
+        long window = (long) request.from() + request.size();
+        int limit = Math.min(setting, LARGEST_WINDOW);
+        if (window <= limit) return;
+        throw SluiceException.illegalArgument(
+                "Result window is too large, from + size must be less than or equal to: [" + limit + "] but was ["
+                        + window
+                        + "]. See the scroll api for a more efficient way to request large data sets. This limit can be set by changing the [index.max_result_window] index level setting.");
+    }
+
+    /** Ranked as OpenSearch breaks ties: by shard number, then by index name. */
+    private static List<ShardRef> shards(
+            List<IndexTarget> targets, List<String> routing, Preference preference, Token token) {
+        record Chosen(IndexRef index, ShardId id) {}
+        List<Chosen> chosen = new ArrayList<>();
+        for (IndexTarget target : targets) {
+            IndexMetadata index = target.index();
+            JsonNode filter = target.filter();
+            IndexRef ref = new IndexRef(
+                    index.name(), index.uuid(), index.mappingVersion(), filter == null ? null : filter.toString());
+            List<String> keys = target.searchRouting(routing);
+            BitSet numbers = new BitSet();
+            if (keys.isEmpty()) numbers.set(0, index.shards());
+            for (String key : keys) numbers.set(Routing.shardOf(index, key));
+            for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
+                if (preference.wants(number)) chosen.add(new Chosen(ref, index.shard(number)));
+            }
+        }
+        chosen.sort(Comparator.comparingInt(shard -> shard.id().number()));
+        List<ShardRef> shards = new ArrayList<>(chosen.size());
+        for (Chosen shard : chosen)
+            shards.add(new ShardRef(shard.index(), shard.id().number(), shards.size(), token.seqNo(shard.id()), null));
+        return shards;
+    }
+}

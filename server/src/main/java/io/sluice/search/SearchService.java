@@ -1,0 +1,141 @@
+package io.sluice.search;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sluice.catalog.CatalogService;
+import io.sluice.cluster.ClusterView;
+import io.sluice.index.LocalCopies;
+import io.sluice.mapping.Schemas;
+import io.sluice.search.answer.Answers;
+import io.sluice.search.gather.CopyChooser;
+import io.sluice.search.gather.Gatherer;
+import io.sluice.search.gather.Peers;
+import io.sluice.search.gather.RemoteSearcher;
+import io.sluice.search.lucene.MemoryShares;
+import io.sluice.search.request.SearchBodies;
+import io.sluice.search.serve.Lane;
+import io.sluice.search.serve.Lanes;
+import io.sluice.search.serve.LocalSearcher;
+import io.sluice.search.view.FixedViews;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds a node's search side and owns its threads. A search goes through the packages in this order: {@code request} parses it,
+ * {@code gather} sends it to nodes, {@code serve} takes their views, {@code lucene} and {@code aggregation} search those, and
+ * {@code answer} writes the result.
+ */
+public final class SearchService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SearchService.class);
+    private static final Duration SWEEP = Duration.ofMillis(250);
+
+    private final Lanes lanes = Lanes.forProcessors(Runtime.getRuntime().availableProcessors());
+
+    private final ScheduledExecutorService sweeper = timer("search-sweeper");
+
+    /** A thread of its own, so that closing a view's files never delays a hedge. */
+    private final ScheduledExecutorService callWatcher = timer("search-timer");
+
+    private final SearchBodies bodies;
+    private final LocalSearcher local;
+    private final Schemas schemas;
+    private final Answers answers;
+    private final FixedViews fixedViews;
+
+    public SearchService(
+            LocalCopies copies,
+            ClusterView cluster,
+            Transport transport,
+            CatalogService catalog,
+            Schemas schemas,
+            MeterRegistry meters) {
+        MemoryShares memory = MemoryShares.ofThisProcess();
+        this.bodies = new SearchBodies(memory.bodies());
+        this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
+        Peers peers = new Peers(cluster, transport, local, this::afterOneTick, meters);
+        CopyChooser chooser = new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
+        this.schemas = schemas;
+        this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, lanes.costly());
+        this.fixedViews = new FixedViews(cluster, transport, answers, peers);
+        RemoteSearcher.offer(local, transport, bodies);
+        repeat(peers::pingSilentNodes);
+        repeat(fixedViews::closeExpired);
+        repeat(local::closeExpiredViews);
+        Gauge.builder("sluice.search.queued", lanes.cheap()::queued)
+                .tag("lane", "cheap")
+                .register(meters);
+        Gauge.builder("sluice.search.queued", lanes.costly()::queued)
+                .tag("lane", "costly")
+                .register(meters);
+        FunctionCounter.builder("sluice.search.rejected", lanes.cheap(), Lane::rejected)
+                .tag("lane", "cheap")
+                .register(meters);
+        FunctionCounter.builder("sluice.search.rejected", lanes.costly(), Lane::rejected)
+                .tag("lane", "costly")
+                .register(meters);
+        Gauge.builder("sluice.search.fixed.views", fixedViews::openHere).register(meters);
+    }
+
+    /** Once it is shut down it drops new tasks. */
+    private static ScheduledExecutorService timer(String name) {
+        return new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().daemon().name(name).factory(), new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private void afterOneTick(Runnable chore) {
+        callWatcher.schedule(() -> runLogged(chore), Peers.TICK.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void repeat(Runnable chore) {
+        sweeper.scheduleWithFixedDelay(() -> runLogged(chore), SWEEP.toNanos(), SWEEP.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private static void runLogged(Runnable chore) {
+        try {
+            chore.run();
+        } catch (RuntimeException e) {
+            LOG.error("a periodic search task failed, and will run again", e);
+        }
+    }
+
+    /** Whether this node has room for one more search. It is cheap to ask. */
+    public boolean admits() {
+        return lanes.cheap().admits();
+    }
+
+    /** How long the oldest queued search has waited. */
+    public long delayNanos() {
+        return lanes.cheap().delayNanos();
+    }
+
+    public SearchBodies bodies() {
+        return bodies;
+    }
+
+    public Schemas schemas() {
+        return schemas;
+    }
+
+    public Answers answers() {
+        return answers;
+    }
+
+    public FixedViews fixedViews() {
+        return fixedViews;
+    }
+
+    @Override
+    public void close() {
+        sweeper.shutdown();
+        callWatcher.shutdown();
+        lanes.close();
+        local.closeAllViews();
+    }
+}

@@ -1,0 +1,129 @@
+package io.sluice.search.aggregation;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.json.JsonOptions;
+import io.sluice.search.syntax.Options;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.function.ToDoubleFunction;
+import org.apache.lucene.internal.hppc.BitMixer;
+import org.apache.lucene.internal.hppc.LongHashSet;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+
+/** The number of distinct values: a set of their hashes while it is small, and a HyperLogLog sketch after that. */
+final class Cardinality implements Aggregation {
+    private static final int MAX_THRESHOLD = 40_000;
+    private static final int REGISTER_BITS = 14;
+    private static final int REGISTERS = 1 << REGISTER_BITS;
+
+    private final FieldSource source;
+    private final int threshold;
+
+    Cardinality(JsonOptions options) {
+        this.source = new FieldSource("cardinality", options, "keyword");
+        this.threshold = Math.min(MAX_THRESHOLD, options.integer("precision_threshold", 3_000, 0, Integer.MAX_VALUE));
+        // This chooses among OpenSearch's algorithms, and changes no answer.
+        Options.choice(options, "execution_hint", "direct", "ordinals");
+    }
+
+    @Override
+    public String type(Output output) {
+        return "cardinality";
+    }
+
+    @Override
+    public Tally newTally(Workspace workspace) {
+        return new Distinct(workspace);
+    }
+
+    @Override
+    public Binding bind(Scope scope) {
+        Column column = source.column(scope);
+        return segment -> {
+            Column.Cursor values = column.open(segment);
+            return (doc, tally) -> {
+                for (int left = values.advance(doc); left > 0; left--)
+                    ((Distinct) tally).addHash(hash(values.nextKey()));
+            };
+        };
+    }
+
+    private static long hash(Object key) {
+        return switch (key) {
+            case Long whole -> BitMixer.mix64(whole);
+            case BigInteger large -> BitMixer.mix64(large.longValue());
+            case Double fraction -> BitMixer.mix64(Double.doubleToLongBits(fraction));
+            default -> StringHelper.murmurhash3_x64_128(new BytesRef((String) key))[0];
+        };
+    }
+
+    @Override
+    public @Nullable ToDoubleFunction<Tally> metric(String path) {
+        return path.isEmpty() || path.equals(".value") ? tally -> (double) ((Distinct) tally).estimate() : null;
+    }
+
+    private final class Distinct implements Tally {
+        private final Workspace workspace;
+        private LongHashSet hashes = new LongHashSet();
+
+        /** Empty until the hashes pass the threshold. */
+        private byte[] registers = {};
+
+        Distinct(Workspace workspace) {
+            this.workspace = workspace;
+        }
+
+        void addHash(long hash) {
+            if (registers.length > 0) {
+                int register = (int) (hash >>> -REGISTER_BITS);
+                int rank = Long.numberOfLeadingZeros(hash << REGISTER_BITS | 1L << (REGISTER_BITS - 1)) + 1;
+                registers[register] = (byte) Math.max(registers[register], rank);
+            } else if (hashes.add(hash)) {
+                workspace.charge(2L * Long.BYTES);
+                if (hashes.size() > threshold) switchToSketch();
+            }
+        }
+
+        private void switchToSketch() {
+            workspace.charge(REGISTERS - 2L * Long.BYTES * hashes.size());
+            registers = new byte[REGISTERS];
+            for (long hash : hashes.toArray()) addHash(hash);
+            hashes = new LongHashSet();
+        }
+
+        long estimate() {
+            if (registers.length == 0) return hashes.size();
+            double inverses = 0;
+            int untouched = 0;
+            for (byte rank : registers) {
+                inverses += Math.scalb(1.0, -rank);
+                if (rank == 0) untouched++;
+            }
+            // The harmonic mean overestimates until the registers fill, so the empty ones are counted until then.
+            double byEmpties = REGISTERS * Math.log((double) REGISTERS / untouched);
+            return Math.round(byEmpties <= 3 * REGISTERS ? byEmpties : 0.7213 * REGISTERS * REGISTERS / inverses);
+        }
+
+        @Override
+        public void writeTo(Encoder out, boolean whole) {
+            out.bytes(registers).number(hashes.size());
+            for (long hash : hashes.toArray()) out.fixedLong(hash);
+        }
+
+        @Override
+        public void add(Decoder in) {
+            byte[] others = in.bytes();
+            if (others.length > 0 && registers.length == 0) switchToSketch();
+            for (int i = 0; i < others.length; i++) registers[i] = (byte) Math.max(registers[i], others[i]);
+            for (int left = in.count(); left > 0; left--) addHash(in.fixedLong());
+        }
+
+        @Override
+        public void render(Output output) throws IOException {
+            output.json.writeNumberField("value", estimate());
+        }
+    }
+}

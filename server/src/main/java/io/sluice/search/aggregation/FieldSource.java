@@ -1,0 +1,74 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedField.DocValues;
+import io.sluice.mapping.field.ValueFormat;
+import io.sluice.search.syntax.Options;
+import io.sluice.search.syntax.Scalars;
+import io.sluice.search.syntax.StandIns;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Where an aggregation's values come from: a field, and what stands in for it in documents and indices that lack it. */
+final class FieldSource {
+    private final String aggregationType;
+    private final String name;
+    private final @Nullable JsonNode missing;
+    private final @Nullable String pattern;
+    private final @Nullable String timeZone;
+    private final MappedField standIn;
+
+    /** The default type is that of an unmapped field when the request gives no {@code value_type}. */
+    FieldSource(String aggregationType, JsonOptions options, String defaultType) {
+        if (options.get("script") != null)
+            throw SluiceException.parsing("[" + aggregationType + "] does not support [script]");
+        String field = options.text("field");
+        if (field == null)
+            throw SluiceException.illegalArgument("Required one of fields [field, script], but none were specified. ");
+        this.aggregationType = aggregationType;
+        this.name = field;
+        this.missing = Options.scalar(options, "missing");
+        this.pattern = options.text("format");
+        this.timeZone = options.text("time_zone");
+        this.standIn = StandIns.of(Objects.requireNonNullElse(options.text("value_type"), defaultType));
+    }
+
+    Column column(Scope scope) {
+        if (name.equals("_index")) return new KeywordColumn(null, scope.indexName(), scope.terms());
+        scope.schema().refuseOtherMetadata(name, "[" + aggregationType + "]");
+        MappedField mapped = scope.schema().field(name);
+        MappedField field = mapped == null ? standIn : mapped;
+        if (field.requireDocValues() == DocValues.KEYWORD) {
+            String substitute = missing == null ? null : KeywordColumn.keyOf(field, missing);
+            return new KeywordColumn(mapped, substitute, scope.terms());
+        }
+        return new NumberColumn(field, mapped != null, field.format(pattern, timeZone), missing, scope.nowMillis());
+    }
+
+    NumberColumn numbers(Scope scope) {
+        if (column(scope) instanceof NumberColumn numbers) return numbers;
+        throw SluiceException.illegalArgument(
+                "Field [" + name + "] of type [keyword] is not supported for aggregation [" + aggregationType + "]");
+    }
+
+    /** The field as an answer shows it. Whole numbers give way to fractions where the indices differ. */
+    MappedField shown(Output output) {
+        MappedField shown = null;
+        for (Schema schema : output.schemas) {
+            MappedField field = schema.field(name);
+            if (field == null) continue;
+            if (shown != null && (shown.docValues() == DocValues.KEYWORD) != (field.docValues() == DocValues.KEYWORD))
+                throw Scalars.mixedTypes();
+            if (shown == null || field.docValues() == DocValues.DOUBLE) shown = field;
+        }
+        return shown == null ? standIn : shown;
+    }
+
+    ValueFormat format(Output output) {
+        return shown(output).format(pattern, timeZone);
+    }
+}

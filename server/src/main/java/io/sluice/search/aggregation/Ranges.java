@@ -1,0 +1,155 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.ValueFormat;
+import io.sluice.search.syntax.Options;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A bucket for each of several ranges, which include their {@code from} and not their {@code to}. */
+final class Ranges implements Aggregation {
+    /** With more ranges, a pass over the values for each is slower than placing each value. */
+    private static final int MAX_PASSES = 16;
+
+    private record Range(
+            @Nullable String key,
+            @Nullable JsonNode from,
+            @Nullable JsonNode to) {
+        static Range parse(JsonNode definition, boolean dates) {
+            JsonOptions options = Options.of("ranges", definition);
+            Range range = new Range(options.text("key"), end(options, "from", dates), end(options, "to", dates));
+            options.finish();
+            return range;
+        }
+
+        /** A {@code date_range} reads a number in the field's format, so it may be seconds. A {@code range} takes milliseconds. */
+        private static @Nullable JsonNode end(JsonOptions options, String name, boolean dates) {
+            JsonNode end = Options.scalar(options, name);
+            return dates && end != null && end.isNumber() ? new TextNode(String.valueOf(end.longValue())) : end;
+        }
+    }
+
+    /** A range's ends as numbers, and its position in the request. */
+    private record Span(int position, double from, double to) {
+        /** The values come in no order, so it avoids a branch that the processor could not predict. */
+        int count(double[] values, int length) {
+            int inside = 0;
+            for (int i = 0; i < length; i++) inside += (from <= values[i] ? 1 : 0) & (values[i] < to ? 1 : 0);
+            return inside;
+        }
+    }
+
+    private final String type;
+    private final FieldSource source;
+    private final Aggregations children;
+    private final List<Range> ranges;
+    private final boolean keyed;
+
+    Ranges(String type, JsonOptions options, Aggregations children) {
+        this.type = type;
+        this.source = new FieldSource(type, options, type.equals("range") ? "double" : "date");
+        this.children = children;
+        this.ranges = options.list("ranges").stream()
+                .map(range -> Range.parse(range, type.equals("date_range")))
+                .toList();
+        this.keyed = options.flag("keyed", false);
+        if (ranges.isEmpty())
+            throw SluiceException.illegalArgument("No [ranges] specified for the [" + type + "] aggregation");
+    }
+
+    @Override
+    public String type(Output output) {
+        return type;
+    }
+
+    private Span[] spans(ToDoubleFunction<JsonNode> parser) {
+        Span[] spans = new Span[ranges.size()];
+        for (int i = 0; i < spans.length; i++) {
+            Range range = ranges.get(i);
+            spans[i] = new Span(
+                    i,
+                    range.from() == null ? Double.NEGATIVE_INFINITY : parser.applyAsDouble(range.from()),
+                    range.to() == null ? Double.POSITIVE_INFINITY : parser.applyAsDouble(range.to()));
+        }
+        Arrays.sort(spans, Comparator.comparingDouble(Span::from).thenComparingDouble(Span::to));
+        return spans;
+    }
+
+    @Override
+    public Binding bind(Scope scope) throws IOException {
+        NumberColumn column = source.numbers(scope).forRanges();
+        Span[] spans = spans(column::parseBound);
+        Aggregations.Bound bound = children.bind(scope);
+        return segment -> {
+            NumberColumn.Numbers values = column.open(segment);
+            Aggregations.Filler filler = bound.open(segment);
+            return new Reader() {
+                @Override
+                public void collect(int doc, Tally tally) throws IOException {
+                    // Values and spans both rise, so a span that one value has reached is settled for the later ones.
+                    int next = 0;
+                    for (int left = values.advance(doc); left > 0; left--) {
+                        double value = values.next();
+                        for (; next < spans.length && spans[next].from() <= value; next++) {
+                            if (value < spans[next].to())
+                                filler.collect(doc, ((FixedBuckets) tally).bucket(spans[next].position()));
+                        }
+                    }
+                }
+
+                @Override
+                public boolean tookAll(Batch batch, Tally tally) throws IOException {
+                    if (!children.isEmpty() || spans.length > MAX_PASSES) return false;
+                    int count = column.readAll(batch, segment, scope.columns());
+                    if (count < 0) return false;
+                    for (Span span : spans)
+                        ((FixedBuckets) tally).bucket(span.position()).count += span.count(batch.numbers(), count);
+                    return true;
+                }
+            };
+        };
+    }
+
+    @Override
+    public Tally newTally(Workspace workspace) {
+        return new FixedBuckets(ranges.size(), children, workspace) {
+            @Override
+            public void render(Output output) throws IOException {
+                ValueFormat format = source.format(output);
+                output.startBuckets(keyed);
+                for (Span span : spans(bound -> format.parse(bound, output.nowMillis))) {
+                    String key = Objects.requireNonNullElseGet(
+                            ranges.get(span.position()).key(),
+                            () -> label(span.from(), format) + "-" + label(span.to(), format));
+                    output.startBucket(keyed ? key : null);
+                    if (!keyed) output.json.writeStringField("key", key);
+                    renderEnd("from", span.from(), format, output);
+                    renderEnd("to", span.to(), format, output);
+                    bucket(span.position()).render(output);
+                    output.json.writeEndObject();
+                }
+                output.endBuckets(keyed);
+            }
+        };
+    }
+
+    private static String label(double end, ValueFormat format) {
+        return Double.isInfinite(end)
+                ? "*"
+                : Objects.requireNonNullElseGet(format.text(end), () -> Double.toString(end));
+    }
+
+    private static void renderEnd(String name, double end, ValueFormat format, Output output) throws IOException {
+        if (Double.isInfinite(end)) return;
+        output.json.writeNumberField(name, end);
+        output.asString(name, format, end);
+    }
+}

@@ -1,0 +1,60 @@
+package io.sluice.search.answer;
+
+import io.sluice.capacity.Cancellable;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.Schemas;
+import io.sluice.search.gather.Gathered;
+import io.sluice.search.gather.Gatherer;
+import io.sluice.search.gather.Search;
+import io.sluice.search.serve.Lane;
+import io.sluice.shard.Freshness;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a search and makes its answer. Any thread may call it, and no call blocks. */
+public final class Answers {
+    /** A larger answer is not rendered on the network thread that its last part arrived on. */
+    private static final long MAX_INLINE_BYTES = 256 << 10;
+
+    private final Gatherer gatherer;
+    private final CatalogService catalog;
+    private final Schemas schemas;
+    private final Lane costly;
+
+    public Answers(Gatherer gatherer, CatalogService catalog, Schemas schemas, Lane costly) {
+        this.gatherer = gatherer;
+        this.catalog = catalog;
+        this.schemas = schemas;
+        this.costly = costly;
+    }
+
+    /** Cancelling the future stops the search. */
+    public CompletableFuture<Answer> to(Search search, AnswerStyle style) {
+        boolean fixed = !search.shards().isEmpty() && search.shards().getFirst().pin() != null;
+        Freshness catalogAge = fixed ? () -> 0 : catalog.freshness();
+        return Cancellable.then(gatherer.gather(search), gathered -> {
+            Answer answer = new Answer(search, gathered, style, schemasOf(gathered), catalogAge, null);
+            return gathered.sizeBytes() <= MAX_INLINE_BYTES
+                    ? CompletableFuture.completedFuture(answer)
+                    : costly.submit(_ -> answer, () -> {});
+        });
+    }
+
+    private List<Schema> schemasOf(Gathered gathered) {
+        if (gathered.aggregations().isEmpty()) return List.of();
+        Catalog known = catalog.current();
+        return gathered.sources().stream()
+                .map(source -> source.shard().index())
+                .distinct()
+                .map(ref -> {
+                    IndexMetadata index = known.byUuid(ref.uuid());
+                    if (index == null) throw SluiceException.indexNotFound(ref.name());
+                    return schemas.of(index);
+                })
+                .toList();
+    }
+}

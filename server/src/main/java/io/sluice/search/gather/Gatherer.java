@@ -1,0 +1,185 @@
+package io.sluice.search.gather;
+
+import io.sluice.capacity.Cancellable;
+import io.sluice.catalog.CatalogService;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.runtime.Moment;
+import io.sluice.search.message.Hit;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.Matches;
+import io.sluice.search.message.NodeAnswer;
+import io.sluice.search.request.SearchRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Runs searches across the cluster. Any thread may call it, and no call blocks. */
+public final class Gatherer {
+    private static final int MAX_UNDER_WAY = 16_384;
+
+    /** How long a search waits for a shard that has no copy ready, since the layout reaches nodes at different times. */
+    private static final long PATIENCE_NANOS = 2_000_000_000;
+
+    private static final Executor SOON = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
+    private final CopyChooser chooser;
+    private final Peers peers;
+    private final CatalogService catalog;
+    private final AtomicInteger underWay = new AtomicInteger();
+
+    public Gatherer(CopyChooser chooser, Peers peers, CatalogService catalog) {
+        this.chooser = chooser;
+        this.peers = peers;
+        this.catalog = catalog;
+    }
+
+    /** Cancelling the future stops the work on every node. */
+    public CompletableFuture<Gathered> gather(Search search) {
+        if (underWay.get() >= MAX_UNDER_WAY)
+            return CompletableFuture.failedFuture(
+                    SluiceException.rejected("this node has " + MAX_UNDER_WAY + " searches under way"));
+        Run run = new Run(search);
+        underWay.incrementAndGet();
+        run.result.whenComplete((_, _) -> underWay.decrementAndGet());
+        run.query();
+        return run.result;
+    }
+
+    private static Gathered merge(Search search, List<Part> parts) {
+        List<Matches> matches = new ArrayList<>(parts.size());
+        List<byte[]> aggregations = new ArrayList<>();
+        List<Gathered.Source> sources = new ArrayList<>(search.shards().size());
+        List<Gathered.Missing> missing = new ArrayList<>();
+        boolean timedOut = false;
+        for (Part part : parts) {
+            switch (part) {
+                case Part.Answered(Peer peer, NodeAnswer answer, Moment sent) -> {
+                    matches.add(answer.findings().matches());
+                    if (answer.findings().aggregations().length > 0)
+                        aggregations.add(answer.findings().aggregations());
+                    answer.served()
+                            .forEach(served -> sources.add(
+                                    new Gathered.Source(search.shards().get(served.rank()), peer.name, served, sent)));
+                }
+                case Part.Failed(Target target) -> {
+                    missing.add(new Gathered.Missing(target.shard(), target.failure(search.preference())));
+                    timedOut |= target.met(Target.Why.TIMED_OUT);
+                }
+            }
+        }
+        if (!missing.isEmpty() && (!search.allowPartial() || (sources.isEmpty() && !timedOut)))
+            throw missing.getFirst().failure();
+        sources.sort(Comparator.comparingInt(source -> source.shard().rank()));
+        SearchRequest request = search.task().body().request();
+        Matches best = Matches.merge(matches, request);
+        List<Hit> page = best.hits()
+                .subList(
+                        Math.min(request.from(), best.hits().size()),
+                        best.hits().size());
+        return new Gathered(best.total(), best.maxScore(), page, aggregations, sources, missing, timedOut);
+    }
+
+    private static List<Target> failed(List<Part> parts) {
+        return parts.stream()
+                .filter(Part.Failed.class::isInstance)
+                .map(part -> ((Part.Failed) part).target())
+                .toList();
+    }
+
+    /** One search, through however many rounds. Each round starts afresh, so no answer mixes two views of a shard. */
+    private final class Run {
+        private final Search search;
+        private final CompletableFuture<Gathered> result = new CompletableFuture<>();
+        private final long startNanos = System.nanoTime();
+        private final long deadlineNanos;
+        private volatile boolean lastTry;
+        private volatile boolean fullCounts;
+
+        Run(Search search) {
+            this.search = search;
+            this.deadlineNanos = startNanos + search.timeLeft().toNanos();
+        }
+
+        void query() {
+            step(
+                    new FanOut(search, chooser, peers, deadlineNanos, lastTry, fullCounts).run(),
+                    this::queried,
+                    result::completeExceptionally);
+        }
+
+        private void queried(List<Part> parts) {
+            List<Target> failed = failed(parts);
+            failed.forEach(this::requireIndex);
+            if (worthWaiting(failed)) {
+                SOON.execute(this::query);
+            } else if (!fullCounts && countedTooFew(parts)) {
+                fullCounts = true;
+                query();
+            } else {
+                step(
+                        FetchRound.run(search, merge(search, parts), peers, deadlineNanos),
+                        result::complete,
+                        this::startOver);
+            }
+        }
+
+        /** Whether a node stopped counting, though all together have not passed the limit. See {@link Search#countLimitFor}. */
+        private boolean countedTooFew(List<Part> parts) {
+            long total = 0;
+            boolean stopped = false;
+            for (Part part : parts) {
+                if (!(part instanceof Part.Answered answered)) continue;
+                Matches matches = answered.answer().findings().matches();
+                total += matches.total();
+                stopped |= matches.atLeast();
+            }
+            return search.spread()
+                    && stopped
+                    && total <= search.task().body().request().countLimit();
+        }
+
+        /** No copy of a deleted index will come. */
+        private void requireIndex(Target target) {
+            IndexRef index = target.shard().index();
+            if (catalog.current().byUuid(index.uuid()) == null) throw SluiceException.indexNotFound(index.name());
+        }
+
+        private boolean worthWaiting(List<Target> failed) {
+            return !failed.isEmpty()
+                    && !search.preference().exact()
+                    && !search.allowPartial()
+                    && !result.isDone()
+                    && System.nanoTime() - startNanos < Math.min(PATIENCE_NANOS, deadlineNanos - startNanos)
+                    && failed.stream().allMatch(Target::mayComeSoon);
+        }
+
+        private void startOver(Throwable failure) {
+            boolean pointless =
+                    failure instanceof SluiceException known && (known.status() == 400 || known.status() == 429);
+            if (lastTry || pointless || result.isDone() || System.nanoTime() - deadlineNanos >= 0) {
+                result.completeExceptionally(failure);
+                return;
+            }
+            lastTry = true;
+            query();
+        }
+
+        private <T> void step(CompletableFuture<T> work, Consumer<T> next, Consumer<Throwable> failed) {
+            Cancellable.cancelWhenDone(result, work);
+            work.whenComplete((value, failure) -> {
+                try {
+                    if (failure == null) next.accept(value);
+                    else failed.accept(Failures.unwrap(failure));
+                } catch (RuntimeException e) {
+                    result.completeExceptionally(e);
+                }
+            });
+        }
+    }
+}

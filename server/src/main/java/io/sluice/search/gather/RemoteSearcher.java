@@ -1,0 +1,71 @@
+package io.sluice.search.gather;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.capacity.Cancellable;
+import io.sluice.search.message.NodeAnswer;
+import io.sluice.search.message.NodeFetch;
+import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.ShardSearcher;
+import io.sluice.search.request.SearchBodies;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Another node's copies, over the transport. */
+public final class RemoteSearcher implements ShardSearcher {
+    /** It shares the searches' connection, so its answer shows that a search's answer could have come. */
+    static final Transport.Action PING = new Transport.Action("search/ping", Transport.Lane.SEARCH);
+
+    private static final Transport.Action RELEASE = new Transport.Action("search/release", Transport.Lane.SEARCH);
+    private static final byte[] EMPTY = {};
+
+    /** Only a backstop: a search cancels its calls at its own deadline. */
+    private static final Duration TIMEOUT = Duration.ofHours(1);
+
+    private final Transport transport;
+    private final String node;
+
+    RemoteSearcher(Transport transport, String node) {
+        this.transport = transport;
+        this.node = node;
+    }
+
+    /** Lets other nodes reach this node's copies. */
+    public static void offer(ShardSearcher local, Transport transport, SearchBodies bodies) {
+        transport.register(
+                NodeQuery.ACTION,
+                (_, request) -> Cancellable.map(local.query(NodeQuery.decode(request, bodies)), NodeAnswer::encode));
+        transport.register(
+                NodeFetch.ACTION,
+                (_, request) -> Cancellable.map(
+                        local.fetch(NodeFetch.decode(request, bodies)),
+                        hits -> new Encoder()
+                                .list(hits, (json, out) -> out.bytes(json))
+                                .toBytes()));
+        transport.register(PING, (_, _) -> CompletableFuture.completedFuture(EMPTY));
+        transport.register(RELEASE, (_, request) -> {
+            local.release(new Decoder(request).string());
+            return CompletableFuture.completedFuture(EMPTY);
+        });
+    }
+
+    @Override
+    public CompletableFuture<NodeAnswer> query(NodeQuery query) {
+        return Cancellable.map(transport.call(node, NodeQuery.ACTION, query.encode(), TIMEOUT), NodeAnswer::decode);
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
+        return Cancellable.map(
+                transport.call(node, NodeFetch.ACTION, fetch.encode(), TIMEOUT),
+                reply -> new Decoder(reply).list(Decoder::bytes));
+    }
+
+    /** If the message is lost, the lease runs out by itself. */
+    @Override
+    public void release(String leaseId) {
+        transport.call(node, RELEASE, new Encoder().string(leaseId).toBytes(), Duration.ofSeconds(10));
+    }
+}

@@ -1,0 +1,61 @@
+package io.sluice.search.gather;
+
+import io.sluice.error.SluiceException;
+import io.sluice.search.message.ShardRef;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A shard that still needs an answer, and the copies that have not given one.
+ *
+ * @param patient whether a copy was behind the token, so that from now on copies may wait for it
+ */
+record Target(ShardRef shard, List<Miss> misses, boolean patient) {
+    enum Why {
+        NOT_READY,
+        REFUSED,
+        BUSY,
+        TIMED_OUT
+    }
+
+    /** The reason follows the node's name in a sentence. */
+    record Miss(String node, Why why, String reason) {}
+
+    static Target of(ShardRef shard) {
+        return new Target(shard, List.of(), false);
+    }
+
+    Target missed(Miss miss) {
+        return new Target(shard, Stream.concat(misses.stream(), Stream.of(miss)).toList(), patient);
+    }
+
+    boolean tried(String node) {
+        for (Miss miss : misses) {
+            if (miss.node().equals(node)) return true;
+        }
+        return false;
+    }
+
+    boolean met(Why why) {
+        return misses.stream().anyMatch(miss -> miss.why() == why);
+    }
+
+    /** Whether a moment may bring a copy, as when an index is new or a shard has just moved. An overload is not waited out. */
+    boolean mayComeSoon() {
+        return misses.isEmpty() || (met(Why.NOT_READY) && !met(Why.BUSY) && !met(Why.TIMED_OUT));
+    }
+
+    SluiceException failure(Preference preference) {
+        String story = misses.isEmpty()
+                ? "none is assigned"
+                        + (preference.text().isEmpty() ? "" : " that suits the preference [" + preference.text() + "]")
+                : misses.stream().map(miss -> miss.node() + " " + miss.reason()).collect(Collectors.joining("; "));
+        String reason = "no copy of " + shard + " answered: " + story;
+        if (met(Why.TIMED_OUT))
+            return new SluiceException(503, "search_phase_execution_exception", "Time exceeded, and " + reason);
+        return met(Why.BUSY)
+                ? SluiceException.rejected(reason)
+                : new SluiceException(503, "no_shard_available_action_exception", reason);
+    }
+}

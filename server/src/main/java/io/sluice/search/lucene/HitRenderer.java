@@ -1,0 +1,99 @@
+package io.sluice.search.lucene;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.index.document.StoredDocument;
+import io.sluice.index.document.StoredDocuments;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.search.highlight.Highlighter;
+import io.sluice.search.message.Hit;
+import io.sluice.search.request.HitContents;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.syntax.JsonOutput;
+import io.sluice.search.syntax.Scalars;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** Turns hits into the JSON that the client gets, so that no later step parses a source. Threads share it. */
+final class HitRenderer {
+    private final String indexName;
+    private final HitContents contents;
+    private final HitFields fields;
+    private final @Nullable Highlighter highlighter;
+
+    HitRenderer(
+            String indexName,
+            SearchRequest request,
+            Schema schema,
+            @Nullable MappedField collapse,
+            Function<@Nullable JsonNode, Query> compiler) {
+        this.indexName = indexName;
+        this.contents = request.contents();
+        this.fields = new HitFields(contents, schema, collapse);
+        this.highlighter = contents.highlights().isEmpty()
+                ? null
+                : new Highlighter(
+                        contents.highlights(),
+                        schema,
+                        query -> compiler.apply(query != null ? query : request.query()));
+    }
+
+    byte[] render(
+            Hit hit, IndexReader reader, StoredDocuments documents, @Nullable Explanation explanation, Pulse pulse)
+            throws IOException {
+        StoredDocument document =
+                documents.read(hit.doc(), contents.source().enabled() || fields.needsSource() || highlighter != null);
+        byte[] source = contents.source().enabled() ? contents.source().apply(document.source()) : Hit.NOT_FETCHED;
+        JsonOutput out = new JsonOutput(source.length + 160);
+        JsonGenerator json = out.json();
+        json.writeStartObject();
+        json.writeStringField("_index", indexName);
+        if (contents.stored()) json.writeStringField("_id", document.id());
+        if (contents.version()) json.writeNumberField("_version", document.version());
+        if (contents.seqNoAndTerm()) {
+            json.writeNumberField("_seq_no", document.seqNo());
+            json.writeNumberField("_primary_term", document.primaryTerm());
+        }
+        out.score("_score", hit.score());
+        if (contents.stored() && document.routing() != null) json.writeStringField("_routing", document.routing());
+        if (contents.source().enabled()) {
+            json.writeFieldName("_source");
+            out.raw(source);
+        }
+        LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(hit.doc(), reader.leaves()));
+        ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, document.source());
+        if (!values.isEmpty()) json.writeObjectField("fields", values);
+        if (highlighter != null) {
+            ObjectNode fragments = highlighter.highlight(document.source(), pulse::beat);
+            if (!fragments.isEmpty()) json.writeObjectField("highlight", fragments);
+        }
+        if (!hit.sortValues().isEmpty()) {
+            json.writeArrayFieldStart("sort");
+            for (Object value : hit.sortValues()) Scalars.render(value, json);
+            json.writeEndArray();
+        }
+        if (explanation != null) json.writeObjectField("_explanation", describe(explanation));
+        json.writeEndObject();
+        return out.finish();
+    }
+
+    private static ObjectNode describe(Explanation explanation) {
+        ObjectNode node =
+                Json.object().putPOJO("value", explanation.getValue()).put("description", explanation.getDescription());
+        node.putArray("details")
+                .addAll(Arrays.stream(explanation.getDetails())
+                        .map(HitRenderer::describe)
+                        .toList());
+        return node;
+    }
+}

@@ -1,0 +1,227 @@
+package io.sluice.search.lucene;
+
+import io.sluice.binary.Encoder;
+import io.sluice.index.document.StoredDocuments;
+import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.aggregation.Bucket;
+import io.sluice.search.aggregation.Scope;
+import io.sluice.search.aggregation.SegmentColumns;
+import io.sluice.search.aggregation.SegmentTerms;
+import io.sluice.search.aggregation.Workspace;
+import io.sluice.search.message.Findings;
+import io.sluice.search.message.Hit;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.Matches;
+import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.message.Task;
+import io.sluice.search.request.SearchRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.LRUQueryCache;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryCachingPolicy;
+import org.apache.lucene.search.UsageTrackingQueryCachingPolicy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches several shards as one. Any thread may call it.
+ *
+ * <p>It keeps what outlasts a refresh: compiled requests, and for each segment the documents that a frequent filter matches, and
+ * the terms and values of facet fields. Deletes are applied afterwards. Scores are never kept, since every checkpoint changes the
+ * statistics behind them.
+ */
+public final class LuceneSearch {
+    private static final int MAX_CACHED_FILTERS = 10_000;
+    private static final int FILTER_HISTORY = 4_096;
+
+    /** A smaller segment is soon merged away, and is as quick to search as to look up. */
+    private static final int MIN_DOCS_TO_CACHE = 2_000;
+
+    /** A filter is not cached by a search that it would make this many times slower. */
+    private static final float MAX_CACHING_SLOWDOWN = 10;
+
+    private final MemoryShares memory;
+    private final Plans plans;
+    private final SegmentTerms terms;
+    private final SegmentColumns columns;
+    private final LRUQueryCache filters;
+    private final QueryCachingPolicy frequentFilters = new UsageTrackingQueryCachingPolicy(FILTER_HISTORY);
+
+    /** It is timeless if the same request would find the same at any time. */
+    public record Result(Findings findings, boolean timeless) {}
+
+    public LuceneSearch(MemoryShares memory) {
+        this.memory = memory;
+        this.plans = new Plans(memory.plans());
+        this.terms = new SegmentTerms(memory.facetTerms());
+        this.columns = new SegmentColumns(memory.columns());
+        this.filters = new LRUQueryCache(
+                MAX_CACHED_FILTERS,
+                memory.filters(),
+                segment -> segment.reader().maxDoc() >= MIN_DOCS_TO_CACHE,
+                MAX_CACHING_SLOWDOWN);
+    }
+
+    /** The shards are in the order of their ranks. */
+    public Result search(Task task, List<OpenShard> shards, Share share, int countLimit, Pulse pulse)
+            throws IOException {
+        Run run = new Run(task, shards, pulse);
+        SearchRequest request = task.body().request();
+        // A scroll counts and aggregates on its first page only.
+        Bucket root = request.aggregations().isEmpty() || task.after() != null ? null : run.aggregate();
+        boolean counted = root != null && request.postFilter() == null;
+        Matches matches = run.find(counted || task.after() != null ? SearchRequest.COUNT_NONE : countLimit);
+        List<Hit> hits = switch (share) {
+            case WHOLE -> run.fetch(matches.hits(), request.from());
+            case FETCH_ALL -> run.fetch(matches.hits(), 0);
+            case FETCH_LATER -> matches.hits();
+        };
+        Encoder aggregations = new Encoder();
+        if (root != null) root.writeTo(aggregations, share == Share.WHOLE);
+        // A scroll's later pages do not aggregate, so their plans have not shown whether they read the clock.
+        if (task.after() == null) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
+        return new Result(
+                new Findings(
+                        new Matches(
+                                counted ? run.aggregated : matches.total(),
+                                !counted && matches.atLeast(),
+                                matches.maxScore(),
+                                hits),
+                        aggregations.toBytes()),
+                run.compiled.values().stream().noneMatch(Plan::usesClock));
+    }
+
+    /** Renders hits that an earlier search found in these same readers. */
+    public List<Hit> fetch(Task task, List<OpenShard> shards, List<Hit> hits, Pulse pulse) throws IOException {
+        return new Run(task, shards, pulse).fetch(hits, 0);
+    }
+
+    /** One shard in one search. */
+    private static final class Part {
+        final Plan plan;
+        final ShardScanner scanner;
+        private @Nullable StoredDocuments documents;
+
+        Part(Plan plan, ShardScanner scanner) {
+            this.plan = plan;
+            this.scanner = scanner;
+        }
+
+        Hit fetch(Hit hit, Pulse pulse) throws IOException {
+            if (documents == null) documents = new StoredDocuments(scanner.getIndexReader());
+            Explanation explanation =
+                    plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
+            return hit.withJson(plan.renderer.render(hit, scanner.getIndexReader(), documents, explanation, pulse));
+        }
+    }
+
+    private final class Run {
+        private final Task task;
+        private final SearchRequest request;
+        private final Pulse pulse;
+        private final Map<IndexRef, Plan> compiled = new LinkedHashMap<>();
+        private final Map<Integer, Part> byRank = new LinkedHashMap<>();
+
+        /** How many documents matched the query while aggregating. */
+        private long aggregated;
+
+        Run(Task task, List<OpenShard> shards, Pulse pulse) {
+            this.task = task;
+            this.request = task.body().request();
+            this.pulse = pulse;
+            for (OpenShard shard : shards) {
+                ShardScanner scanner = new ShardScanner(shard.rank(), shard.reader(), columns, pulse);
+                scanner.setQueryCache(filters);
+                scanner.setQueryCachingPolicy(frequentFilters);
+                byRank.put(
+                        shard.rank(),
+                        new Part(
+                                compiled.computeIfAbsent(shard.index(), index -> plans.of(task, index, shard.schema())),
+                                scanner));
+            }
+        }
+
+        Bucket aggregate() throws IOException {
+            Aggregations aggregations = request.aggregations();
+            Workspace workspace = new Workspace(memory.oneSearch());
+            Bucket root = aggregations.newBucket(workspace);
+            for (Part part : byRank.values()) {
+                Plan plan = part.plan;
+
+                long before = root.count();
+                part.scanner.scan(
+                        plan.query, aggregations.collector(scope(part, plan.query.whole, workspace), root, false));
+                aggregated += root.count() - before;
+                if (aggregations.hasGlobal())
+                    part.scanner.scan(
+                            plan.everything,
+                            aggregations.collector(scope(part, plan.everything, workspace), root, true));
+            }
+            return root;
+        }
+
+        private Scope scope(Part part, Query counted, Workspace workspace) {
+            Plan plan = part.plan;
+            return new Scope(
+                    plan.indexName,
+                    plan.schema,
+                    part.scanner,
+                    plan::filter,
+                    plan::now,
+                    terms,
+                    columns,
+                    workspace,
+                    pulse::beat,
+                    hits -> new BucketHits(new Plan(hits, plan), counted, part.scanner, pulse));
+        }
+
+        Matches find(int countLimit) throws IOException {
+            List<Matches> found = new ArrayList<>();
+            for (Plan plan : compiled.values()) {
+                for (List<ShardScanner> shards : groups(plan)) {
+                    try (ShardGroup group = new ShardGroup(shards)) {
+                        found.add(new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit));
+                    }
+                }
+            }
+            return Matches.merge(found, request);
+        }
+
+        private List<List<ShardScanner>> groups(Plan plan) {
+            long room = HitFinder.needsSingleShards(request, task.after()) ? -1 : IndexWriter.MAX_DOCS;
+            List<List<ShardScanner>> groups = new ArrayList<>();
+            long docs = 0;
+            for (Part part : byRank.values()) {
+                if (!part.plan.equals(plan)) continue;
+                docs += part.scanner.getIndexReader().maxDoc();
+                if (groups.isEmpty() || docs > room) {
+                    groups.add(new ArrayList<>());
+                    docs = part.scanner.getIndexReader().maxDoc();
+                }
+                groups.getLast().add(part.scanner);
+            }
+            return groups;
+        }
+
+        List<Hit> fetch(List<Hit> hits, int from) throws IOException {
+            List<Hit> fetched = new ArrayList<>(hits);
+            long bytes = 0;
+            for (int i = from; i < hits.size(); i++) {
+                pulse.beat();
+                fetched.set(
+                        i,
+                        Objects.requireNonNull(byRank.get(hits.get(i).rank())).fetch(hits.get(i), pulse));
+                bytes += fetched.get(i).json().length;
+                // One hit is always allowed, so that any document can be read.
+                if (i > from) memory.requireRoomForAnswer(bytes);
+            }
+            return fetched;
+        }
+    }
+}

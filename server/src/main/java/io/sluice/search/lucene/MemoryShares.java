@@ -1,0 +1,46 @@
+package io.sluice.search.lucene;
+
+import io.sluice.error.SluiceException;
+
+/** How searching divides a node's heap, in bytes. The caches come to about a seventh of it. */
+public record MemoryShares(long heapBytes) {
+    public static MemoryShares ofThisProcess() {
+        return new MemoryShares(Runtime.getRuntime().maxMemory());
+    }
+
+    public long bodies() {
+        return heapBytes / 128;
+    }
+
+    long plans() {
+        return heapBytes / 64;
+    }
+
+    long facetTerms() {
+        return heapBytes / 64;
+    }
+
+    long columns() {
+        return heapBytes / 32;
+    }
+
+    long filters() {
+        return heapBytes / 24;
+    }
+
+    public long results() {
+        return heapBytes / 32;
+    }
+
+    /** For one search's buckets, and again for its hits. */
+    public long oneSearch() {
+        return heapBytes / 32;
+    }
+
+    public void requireRoomForAnswer(long bytes) {
+        if (bytes > oneSearch()) {
+            throw SluiceException.illegalArgument("the hits come to more than the " + (oneSearch() >> 20)
+                    + " MB that one answer may hold on this heap. Ask for a smaller [size] or less of [_source].");
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.sluice.search.lucene;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.ValueFormat;
+import io.sluice.search.request.SortKey;
+import io.sluice.search.request.SortKey.Mode;
+import io.sluice.search.syntax.Scalars;
+import java.io.IOException;
+import java.util.function.LongSupplier;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FilterNumericDocValues;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.search.FieldComparator;
+import org.apache.lucene.search.FieldComparatorSource;
+import org.apache.lucene.search.LeafFieldComparator;
+import org.apache.lucene.search.Pruning;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.SortedNumericSelector;
+import org.apache.lucene.search.SortedNumericSortField;
+import org.apache.lucene.search.comparators.LongComparator;
+import org.apache.lucene.util.NumericUtils;
+
+/** A sort by a number, date or boolean. Lucene always compares longs, and the two extremes stand for no value. */
+final class NumberSort {
+    private final SortKey key;
+    private final MappedField field;
+    private final ValueFormat format;
+    private final LongSupplier nowMillis;
+    private final boolean whole;
+    private final boolean single;
+
+    /** Whether a document's values are combined into a new one, and not just picked from. */
+    private final boolean combined;
+
+    NumberSort(SortKey key, MappedField field, LongSupplier nowMillis) {
+        this.key = key;
+        this.field = field;
+        this.format = field.format(null, null);
+        this.nowMillis = nowMillis;
+        this.whole = field.docValues() == MappedField.DocValues.LONG;
+        this.single = field.type().equals("float") || field.type().equals("half_float");
+        this.combined = key.mode() != Mode.MIN && key.mode() != Mode.MAX;
+        if (combined && isUnsigned())
+            throw SluiceException.illegalArgument("a sort by " + field + " supports only the modes [min] and [max]");
+    }
+
+    private boolean isUnsigned() {
+        return field.docValues() == MappedField.DocValues.UNSIGNED;
+    }
+
+    SortColumn column(String name) {
+        long atTheEnd = key.missingFirst() == key.descending() ? Long.MAX_VALUE : Long.MIN_VALUE;
+        long missing = key.missing() == null ? atTheEnd : parse(key.missing());
+        SortField sortField = combined
+                ? new SortField(name, combining(missing), key.descending())
+                : new SortedNumericSortField(
+                        name,
+                        SortField.Type.LONG,
+                        key.descending(),
+                        key.mode() == Mode.MIN ? SortedNumericSelector.Type.MIN : SortedNumericSelector.Type.MAX,
+                        missing);
+        return new SortColumn(sortField, value -> show((Long) value), this::parse, this::nearest);
+    }
+
+    private Object show(long value) {
+        if (whole || isUnsigned()) return field.exact(value);
+        if (value == Long.MAX_VALUE) return Double.POSITIVE_INFINITY;
+        if (value == Long.MIN_VALUE) return Double.NEGATIVE_INFINITY;
+        return combined && !single
+                ? NumericUtils.sortableLongToDouble(value)
+                : format.sortValue(value).numberValue();
+    }
+
+    private long parse(JsonNode value) {
+        if (whole && value.isIntegralNumber() && value.canConvertToLong()) return value.longValue();
+        // JavaScript rounds the extremes to numbers just outside a long.
+        if (value.asText().endsWith("Infinity") || (whole && Math.abs(value.doubleValue()) >= 0x1p63))
+            return (long) SortColumn.number(value);
+        return combined && !whole ? nearest(SortColumn.number(value)) : format.docValue(value, nowMillis);
+    }
+
+    private long nearest(Number given) {
+        long extreme = given.doubleValue() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+        if (Double.isInfinite(given.doubleValue())) return extreme;
+        if (combined && !whole)
+            return sortable(single ? Float.parseFloat(given.toString()) : Scalars.nearestDouble(given));
+        try {
+            return whole
+                    ? Scalars.decimal(given).toBigInteger().longValueExact()
+                    : format.docValue(TextNode.valueOf(given.toString()), nowMillis);
+        } catch (ArithmeticException | SluiceException _) {
+            // It is outside the type's range.
+            return extreme;
+        }
+    }
+
+    /** A sum that overflows is shown like no value, so it must sort like none. */
+    private static long sortable(double value) {
+        return Double.isInfinite(value) ? (long) value : NumericUtils.doubleToSortableLong(value);
+    }
+
+    private long combine(SortedNumericDocValues values) throws IOException {
+        int count = values.docValueCount();
+        int used = key.mode() == Mode.MEDIAN ? 2 - count % 2 : count;
+        for (int skip = (count - used) / 2; skip > 0; skip--) values.nextValue();
+        long wholeSum = 0;
+        double sum = 0;
+        for (int i = 0; i < used; i++) {
+            long value = values.nextValue();
+            wholeSum += value;
+            sum += field.decode(value);
+        }
+        if (!whole) {
+            double result = key.mode() == Mode.SUM ? sum : sum / used;
+            return sortable(single ? (float) result : result);
+        }
+        if (key.mode() == Mode.SUM || used == 1) return wholeSum;
+        return Math.round((key.mode() == Mode.AVG ? (double) wholeSum : sum) / used);
+    }
+
+    private FieldComparatorSource combining(long missing) {
+        return new FieldComparatorSource() {
+            @Override
+            public FieldComparator<?> newComparator(String name, int slots, Pruning pruning, boolean reversed) {
+                return new LongComparator(slots, name, missing, reversed, Pruning.NONE) {
+                    @Override
+                    public LeafFieldComparator getLeafComparator(LeafReaderContext segment) throws IOException {
+                        return new LongLeafComparator(segment) {
+                            @Override
+                            protected NumericDocValues getNumericDocValues(LeafReaderContext context, String fieldName)
+                                    throws IOException {
+                                return combinedValues(DocValues.getSortedNumeric(context.reader(), fieldName));
+                            }
+                        };
+                    }
+                };
+            }
+        };
+    }
+
+    private NumericDocValues combinedValues(SortedNumericDocValues values) {
+        return new FilterNumericDocValues(DocValues.emptyNumeric()) {
+            @Override
+            public boolean advanceExact(int doc) throws IOException {
+                return values.advanceExact(doc);
+            }
+
+            @Override
+            public long longValue() throws IOException {
+                return combine(values);
+            }
+        };
+    }
+}

@@ -1,0 +1,109 @@
+package io.sluice.search.lucene;
+
+import io.sluice.error.SluiceException;
+import io.sluice.search.aggregation.SegmentColumns;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BulkScorer;
+import org.apache.lucene.search.CollectionTerminatedException;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
+
+/** Searches one shard for one search, and can be stopped between and within segments. */
+final class ShardScanner extends IndexSearcher {
+    private static final int LARGE_SEGMENT_DOCS = 100_000;
+
+    final int rank;
+    private final SegmentColumns columns;
+    private final Pulse pulse;
+    private @Nullable Conjunction listedFor;
+    private @Nullable Shortlist shortlist;
+
+    ShardScanner(int rank, DirectoryReader reader, SegmentColumns columns, Pulse pulse) {
+        super(reader);
+        this.rank = rank;
+        this.columns = columns;
+        this.pulse = pulse;
+    }
+
+    /** Some mistakes show only now, such as boosts that multiply to more than a float holds. No other copy would do better. */
+    @Override
+    public Query rewrite(Query query) throws IOException {
+        try {
+            return super.rewrite(query);
+        } catch (IllegalArgumentException e) {
+            throw SluiceException.illegalArgument("failed to create query: " + e.getMessage());
+        }
+    }
+
+    /** Null if the query may have many matches here. The last answer is remembered. */
+    @Nullable
+    Shortlist shortlist(Conjunction query) throws IOException {
+        if (!query.equals(listedFor)) {
+            shortlist = Shortlist.of(query, this, columns, pulse);
+            listedFor = query;
+        }
+        return shortlist;
+    }
+
+    void scan(Conjunction query, Collector collector) throws IOException {
+        Shortlist few = shortlist(query);
+        if (few != null) {
+            few.replay(collector, pulse);
+            return;
+        }
+        boolean onlyFiltered = !query.filters.isEmpty() && query.exclusions.isEmpty();
+        Query words = onlyFiltered && !(query.scored instanceof MatchAllDocsQuery) ? query.scored : null;
+        List<Bits> passed = words == null ? null : InRanges.of(query.filters, leafContexts, columns);
+        if (words == null || passed == null) scan(query.whole, collector);
+        else scanAmong(passed, words, collector);
+    }
+
+    private void scanAmong(List<Bits> passed, Query query, Collector collector) throws IOException {
+        Weight weight = createWeight(rewrite(query), collector.scoreMode(), 1);
+        collector.setWeight(weight);
+        for (LeafReaderContext segment : leafContexts) {
+            pulse.beat();
+            BulkScorer scorer = weight.bulkScorer(segment);
+            if (scorer != null) score(scorer, segment, passed.get(segment.ord), collector);
+        }
+    }
+
+    private void score(BulkScorer scorer, LeafReaderContext segment, Bits passed, Collector collector)
+            throws IOException {
+        try {
+            LeafCollector leaf = collector.getLeafCollector(segment);
+            for (int next = 0; next < passed.length(); pulse.beat())
+                next = scorer.score(leaf, passed, next, Math.min(passed.length(), next + LARGE_SEGMENT_DOCS));
+            leaf.finish();
+        } catch (CollectionTerminatedException enough) {
+            // That is how a collector says that it wants no more of this segment.
+        }
+    }
+
+    void scan(Query query, Collector collector) throws IOException {
+        Weight weight = createWeight(rewrite(query), collector.scoreMode(), 1);
+        collector.setWeight(weight);
+        for (LeafReaderContext segment : leafContexts) {
+            pulse.beat();
+            // Lucene scores in many small windows once it has a timeout to check, which a small segment does not repay.
+            setTimeout(
+                    segment.reader().maxDoc() < LARGE_SEGMENT_DOCS
+                            ? null
+                            : () -> {
+                                pulse.beat();
+                                return false;
+                            });
+            searchLeaf(segment, 0, DocIdSetIterator.NO_MORE_DOCS, weight, collector);
+        }
+    }
+}

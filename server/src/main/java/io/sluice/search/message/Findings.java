@@ -1,0 +1,27 @@
+package io.sluice.search.message;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+
+/**
+ * What a search found in one node's shards. It holds no view, and stays true of their checkpoints for ever.
+ *
+ * @param aggregations the outermost bucket as bytes; empty if there is none
+ */
+public record Findings(Matches matches, byte[] aggregations) {
+    public static final Findings NONE = new Findings(Matches.NONE, new byte[0]);
+
+    static Findings readFrom(Decoder in) {
+        return new Findings(
+                new Matches(in.number(), in.flag(), Float.intBitsToFloat(in.fixedInt()), in.list(Hit::readFrom)),
+                in.bytes());
+    }
+
+    void writeTo(Encoder out) {
+        out.number(matches.total())
+                .flag(matches.atLeast())
+                .fixedInt(Float.floatToIntBits(matches.maxScore()))
+                .list(matches.hits(), Hit::writeTo)
+                .bytes(aggregations);
+    }
+}

@@ -1,0 +1,24 @@
+package io.sluice.search.message;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index as the gatherer knows it.
+ *
+ * @param filter the JSON of a query that an alias adds, or null
+ */
+public record IndexRef(
+        String name,
+        String uuid,
+        long mappingVersion,
+        @Nullable String filter) {
+    static IndexRef readFrom(Decoder in) {
+        return new IndexRef(in.string(), in.string(), in.number(), in.optionalString());
+    }
+
+    void writeTo(Encoder out) {
+        out.string(name).string(uuid).number(mappingVersion).optionalString(filter);
+    }
+}

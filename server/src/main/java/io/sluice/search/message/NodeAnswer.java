@@ -1,0 +1,62 @@
+package io.sluice.search.message;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.id.CheckpointId;
+import java.util.List;
+import java.util.Locale;
+
+/** A node's reply to a {@link NodeQuery}. The findings cover exactly the served shards. */
+public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings findings) {
+    /**
+     * The checkpoint that answered for a shard.
+     *
+     * @param ageOnArrivalMillis the age of the checkpoint's proof, less the time that the call has spent on this node. It
+     *     may be negative. The gatherer adds the time since it sent the call, so no clocks of two machines are compared.
+     */
+    public record Served(int rank, CheckpointId checkpoint, long maxSeqNo, long ageOnArrivalMillis) {}
+
+    /** The reason follows the node's name in a sentence. */
+    public record Refusal(int rank, Cause cause, String reason) {
+        public static Refusal stale(int rank, CheckpointId checkpoint, long ageMillis, long limitMillis) {
+            return new Refusal(
+                    rank,
+                    Cause.STALE,
+                    String.format(
+                            Locale.ROOT,
+                            "refuses: its checkpoint %s may be %.1f s behind its primary (limit %.1f s)",
+                            checkpoint,
+                            (double) ageMillis / 1000,
+                            (double) limitMillis / 1000));
+        }
+    }
+
+    public enum Cause {
+        NOT_READY,
+        STALE,
+        BEHIND_TOKEN
+    }
+
+    public static NodeAnswer decode(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new NodeAnswer(
+                in.list(_ -> new Served(in.count(), CheckpointId.readFrom(in), in.number(), in.number())),
+                in.list(_ -> new Refusal(in.count(), in.choice(Cause.values()), in.string())),
+                Findings.readFrom(in));
+    }
+
+    public byte[] encode() {
+        Encoder out = new Encoder();
+        out.list(served, (shard, _) -> {
+            shard.checkpoint().writeTo(out.number(shard.rank()));
+            out.number(shard.maxSeqNo()).number(shard.ageOnArrivalMillis());
+        });
+        out.list(
+                refusals,
+                (refusal, _) -> out.number(refusal.rank())
+                        .number(refusal.cause().ordinal())
+                        .string(refusal.reason()));
+        findings.writeTo(out);
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,48 @@
+package io.sluice.search.message;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.search.request.SearchBodies;
+import io.sluice.transport.Transport;
+import java.util.List;
+
+/**
+ * Asks a node to search some of its copies.
+ *
+ * @param shards in the order of their ranks
+ * @param countLimit the request's, or this call's part of it
+ * @param patient whether a copy that is behind a token may wait to catch up
+ */
+public record NodeQuery(Task task, List<ShardRef> shards, Share share, int countLimit, boolean patient) {
+    public static final Transport.Action ACTION = new Transport.Action("search/query", Transport.Lane.SEARCH);
+
+    /** How much of the search this call is, which decides what to fetch. */
+    public enum Share {
+        /** All of it: fetch the page, and cut aggregations to their final size. */
+        WHOLE,
+        /** A part, and fetching all its best hits is cheaper than a second round. */
+        FETCH_ALL,
+        /** A part: fetch nothing, and keep the views open for a {@link NodeFetch}. */
+        FETCH_LATER
+    }
+
+    public static NodeQuery decode(byte[] bytes, SearchBodies bodies) {
+        Decoder in = new Decoder(bytes);
+        return new NodeQuery(
+                Task.readFrom(in, bodies),
+                in.list(ShardRef::readFrom),
+                in.choice(Share.values()),
+                Math.toIntExact(in.number()),
+                in.flag());
+    }
+
+    public byte[] encode() {
+        Encoder out = new Encoder();
+        task.writeTo(out);
+        return out.list(shards, ShardRef::writeTo)
+                .number(share.ordinal())
+                .number(countLimit)
+                .flag(patient)
+                .toBytes();
+    }
+}

@@ -1,0 +1,85 @@
+package io.sluice.search.request;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import io.sluice.search.syntax.Options;
+import io.sluice.source.SourceFilter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each hit shows.
+ *
+ * @param stored false for {@code "stored_fields": "_none_"}, which leaves out even the id
+ */
+public record HitContents(
+        boolean stored,
+        SourceFilter source,
+        boolean version,
+        boolean seqNoAndTerm,
+        boolean explain,
+        List<FieldPattern> storedFields,
+        List<FieldPattern> docValueFields,
+        List<FieldPattern> sourceFields,
+        List<Highlight> highlights) {
+    private static final int MAX_PATTERNS = 100;
+
+    /** A field name, which may have wildcards, and the format for its numbers or dates. */
+    public record FieldPattern(String pattern, @Nullable String format) {}
+
+    static HitContents parse(JsonOptions body) {
+        JsonNode sourceOption = body.get("_source");
+        JsonNode storedOption = body.get("stored_fields");
+        List<FieldPattern> storedFields = patterns("stored_fields", storedOption);
+        List<FieldPattern> sourceFields = patterns("fields", body.get("fields"));
+        boolean none = names(storedFields, "_none_");
+        SourceFilter source = sourceOption != null
+                ? SourceFilter.fromJson(sourceOption)
+                : storedOption == null || names(storedFields, "_source") ? SourceFilter.ALL : SourceFilter.NONE;
+        for (String included : source.includes()) {
+            if (source.excludes().contains(included)) {
+                throw SluiceException.illegalArgument(
+                        "The same entry [" + included + "] cannot be both included and excluded in _source.");
+            }
+        }
+        if (none && storedFields.size() > 1)
+            throw SluiceException.illegalArgument("cannot combine _none_ with other fields");
+        if (none && (source.enabled() || !sourceFields.isEmpty())) {
+            throw SluiceException.illegalArgument(
+                    "[stored_fields] cannot be disabled if [_source] or [fields] is requested");
+        }
+        return new HitContents(
+                !none,
+                source,
+                body.flag("version", false),
+                body.flag("seq_no_primary_term", false),
+                body.flag("explain", false),
+                storedFields,
+                patterns("docvalue_fields", body.get("docvalue_fields")),
+                sourceFields,
+                Highlight.parseAll(body.get("highlight")));
+    }
+
+    private static boolean names(List<FieldPattern> patterns, String name) {
+        return patterns.contains(new FieldPattern(name, null));
+    }
+
+    private static List<FieldPattern> patterns(String option, @Nullable JsonNode value) {
+        List<JsonNode> entries = Options.oneOrMany(value);
+        if (entries.size() > MAX_PATTERNS) {
+            throw SluiceException.illegalArgument("[" + option + "] has more than " + MAX_PATTERNS + " entries");
+        }
+        return entries.stream().map(entry -> pattern(option, entry)).toList();
+    }
+
+    private static FieldPattern pattern(String option, JsonNode entry) {
+        if (entry.isTextual()) return new FieldPattern(entry.asText(), null);
+        JsonOptions options = Options.of(option, entry);
+        String format = options.text("format");
+        FieldPattern pattern =
+                new FieldPattern(options.requireText("field"), "use_field_mapping".equals(format) ? null : format);
+        options.finish();
+        return pattern;
+    }
+}

@@ -1,0 +1,77 @@
+package io.sluice.search.request;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A search body as it travels between nodes, with its meaning. Bodies with the same bytes are equal. */
+public final class SearchBody {
+    private static final int MAX_BYTES = 4 << 20;
+
+    /** A tree of small JSON values takes about this many times its text. */
+    private static final int MEMORY_PER_BYTE = 24;
+
+    private final byte[] bytes;
+    private final int hash;
+    private final SearchRequest request;
+    private final List<TermsLookup> lookups;
+    private volatile boolean repeats;
+
+    /** Parses it. {@link SearchBodies} does so once for a body that repeats. */
+    public SearchBody(byte[] bytes) {
+        requireSmall(bytes);
+        this.bytes = bytes;
+        this.hash = Arrays.hashCode(bytes);
+        JsonNode json = Json.parse(bytes);
+        this.request = SearchRequest.parse(json);
+        this.lookups = TermsLookup.in(json);
+    }
+
+    public static void requireSmall(byte[] bytes) {
+        if (bytes.length > MAX_BYTES) {
+            throw SluiceException.illegalArgument(
+                    "the search body has " + bytes.length + " bytes, and the limit is " + MAX_BYTES);
+        }
+    }
+
+    /** The caller must not change them. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public SearchRequest request() {
+        return request;
+    }
+
+    /** What must be fetched and put into the body before any shard can run it. */
+    public List<TermsLookup> lookups() {
+        return lookups;
+    }
+
+    /** Whether it has come more than once lately, so that what is made from it is worth keeping. */
+    public boolean repeats() {
+        return repeats;
+    }
+
+    void cameAgain() {
+        repeats = true;
+    }
+
+    /** An estimate, for the caches that hold it. */
+    public int memoryBytes() {
+        return 512 + bytes.length * MEMORY_PER_BYTE;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SearchBody body && hash == body.hash && Arrays.equals(bytes, body.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return hash;
+    }
+}

@@ -1,0 +1,130 @@
+package io.sluice.search.request;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.syntax.Options;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A search body. Immutable.
+ *
+ * @param minScore NaN if there is none
+ * @param sort empty to sort by score
+ * @param countUpTo how many matches to count exactly: {@link #COUNT_NONE}, {@link #COUNT_ALL} or a number; null if the
+ *     body does not say
+ */
+public record SearchRequest(
+        @Nullable JsonNode query,
+        @Nullable JsonNode postFilter,
+        float minScore,
+        int from,
+        int size,
+        List<SortKey> sort,
+        List<JsonNode> searchAfter,
+        @Nullable String collapse,
+        @Nullable Integer countUpTo,
+        boolean trackScores,
+        HitContents contents,
+        Aggregations aggregations,
+        @Nullable String timeout,
+        @Nullable PointInTime pointInTime) {
+    public static final int COUNT_NONE = -1;
+    public static final int COUNT_ALL = Integer.MAX_VALUE;
+    private static final int DEFAULT_COUNT = 10_000;
+
+    public record PointInTime(String id, @Nullable String keepAlive) {}
+
+    public SearchRequest {
+        if (from < 0)
+            throw SluiceException.illegalArgument("[from] parameter cannot be negative, found [" + from + "]");
+        if (size < 0)
+            throw SluiceException.illegalArgument("[size] parameter cannot be negative, found [" + size + "]");
+        if (!searchAfter.isEmpty()) {
+            if (sort.isEmpty()) throw SluiceException.illegalArgument("Sort must contain at least one field.");
+            if (searchAfter.size() != sort.size()) {
+                throw SluiceException.illegalArgument(
+                        "search_after has " + searchAfter.size() + " value(s) but sort has " + sort.size() + ".");
+            }
+            if (from > 0)
+                throw SluiceException.illegalArgument("`from` parameter must be set to 0 when `search_after` is used.");
+            // Under any other order, a group that has been shown could come again with a later document.
+            if (collapse != null && (sort.size() > 1 || !sort.getFirst().field().equals(collapse)))
+                throw SluiceException.illegalArgument(
+                        "collapse field and sort field must be the same when use `collapse` in conjunction with `search_after`");
+            // The group of documents without a value would tie with that value's group, and one of them be skipped.
+            if (collapse != null && sort.getFirst().missing() != null)
+                throw SluiceException.illegalArgument(
+                        "[missing] must be [_first] or [_last] when [collapse] is used with [search_after]");
+        }
+    }
+
+    public static SearchRequest parse(JsonNode json) {
+        JsonOptions body = Options.of("search", json.isMissingNode() ? Json.object() : json);
+        body.onlyDefault("profile", "false");
+        SearchRequest request = new SearchRequest(
+                body.get("query"),
+                body.get("post_filter"),
+                (float) body.number("min_score", Double.NaN),
+                body.integer("from", 0, Integer.MIN_VALUE, Integer.MAX_VALUE),
+                body.integer("size", 10, Integer.MIN_VALUE, Integer.MAX_VALUE),
+                SortKey.parseAll(body.get("sort")),
+                searchAfter(body.get("search_after")),
+                collapse(body.get("collapse")),
+                countUpTo(body),
+                body.flag("track_scores", false),
+                HitContents.parse(body),
+                Aggregations.parse(body),
+                body.text("timeout"),
+                pointInTime(body.get("pit")));
+        body.finish();
+        return request;
+    }
+
+    private static List<JsonNode> searchAfter(@Nullable JsonNode values) {
+        if (values == null) return List.of();
+        if (!values.isArray() || values.isEmpty() || values.valueStream().anyMatch(JsonNode::isContainerNode)) {
+            throw SluiceException.parsing("[search_after] must be an array of at least one value");
+        }
+        return Options.oneOrMany(values);
+    }
+
+    private static @Nullable String collapse(@Nullable JsonNode definition) {
+        if (definition == null) return null;
+        JsonOptions options = Options.of("collapse", definition);
+        String field = options.requireText("field");
+        options.finish();
+        return field;
+    }
+
+    private static @Nullable Integer countUpTo(JsonOptions body) {
+        String text = body.text("track_total_hits");
+        if (text == null) return null;
+        if (text.equals("true")) return COUNT_ALL;
+        if (text.equals("false")) return COUNT_NONE;
+        int limit = body.integer("track_total_hits", 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
+        if (limit >= COUNT_NONE) return limit;
+        throw SluiceException.illegalArgument(
+                "[track_total_hits] parameter must be positive or equals to -1, got " + limit);
+    }
+
+    private static @Nullable PointInTime pointInTime(@Nullable JsonNode definition) {
+        if (definition == null) return null;
+        JsonOptions options = Options.of("pit", definition);
+        PointInTime pointInTime = new PointInTime(options.requireText("id"), options.text("keep_alive"));
+        options.finish();
+        return pointInTime;
+    }
+
+    /** How many of the best hits decide the page. */
+    public int window() {
+        return size == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, (long) from + size);
+    }
+
+    public int countLimit() {
+        return countUpTo == null ? DEFAULT_COUNT : countUpTo;
+    }
+}

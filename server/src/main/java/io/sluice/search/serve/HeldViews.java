@@ -1,0 +1,85 @@
+package io.sluice.search.serve;
+
+import io.sluice.error.SluiceException;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.search.message.Task.Lease;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Views that stay open between calls: for scrolls, points in time and fetches. Any thread may call it. */
+final class HeldViews {
+    private static final int MAX_LEASES = 10_000;
+
+    /** All searches of a checkpoint share this hold, so a fetch costs no message to release it. */
+    private static final long FETCH_HOLD_MILLIS = 3_000;
+
+    private record Key(ShardId shard, CheckpointId checkpoint) {}
+
+    private static final class Held {
+        final Map<Key, SharedView> views = new HashMap<>();
+        long expiresNanos = System.nanoTime();
+
+        void extend(long millis) {
+            long until = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+            if (until - expiresNanos > 0) expiresNanos = until;
+        }
+    }
+
+    private final Map<String, Held> leases = new HashMap<>();
+
+    private static Lease orFetchHold(@Nullable Lease lease, Key key) {
+        return lease != null ? lease : new Lease(key.shard() + "@" + key.checkpoint(), FETCH_HOLD_MILLIS);
+    }
+
+    /** Keeps the view open under the lease, or for a fetch if there is none. */
+    synchronized void hold(@Nullable Lease lease, ShardId shard, SharedView view) {
+        Key key = new Key(shard, view.view().checkpoint());
+        Lease effective = orFetchHold(lease, key);
+        if (lease != null && leases.size() >= MAX_LEASES && !leases.containsKey(lease.id())) {
+            throw SluiceException.rejected(
+                    "this node holds views for " + MAX_LEASES + " scrolls and points in time already");
+        }
+        Held held = leases.computeIfAbsent(effective.id(), _ -> new Held());
+        held.extend(effective.keepAliveMillis());
+        held.views.computeIfAbsent(key, _ -> view.retain());
+    }
+
+    /** A view that {@link #hold} kept, which the caller releases. A 404 if it has expired. */
+    synchronized SharedView take(@Nullable Lease lease, ShardId shard, CheckpointId checkpoint) {
+        Key key = new Key(shard, checkpoint);
+        Lease effective = orFetchHold(lease, key);
+        Held held = leases.get(effective.id());
+        SharedView view = held == null ? null : held.views.get(key);
+        if (held == null || view == null) throw Lease.missing(effective.id());
+        held.extend(effective.keepAliveMillis());
+        return view.retain();
+    }
+
+    /** Ends a lease at the next {@link #closeExpired}, which keeps the closing of files off the caller's thread. */
+    synchronized void release(String leaseId) {
+        Held held = leases.get(leaseId);
+        if (held != null) held.expiresNanos = System.nanoTime();
+    }
+
+    /** Also closes the views of indices that are gone. */
+    void closeExpired(Predicate<String> indexExists) {
+        List<SharedView> expired = new ArrayList<>();
+        synchronized (this) {
+            long now = System.nanoTime();
+            leases.values().removeIf(held -> {
+                boolean over = now - held.expiresNanos >= 0
+                        || !held.views.keySet().stream()
+                                .allMatch(key -> indexExists.test(key.shard().indexUuid()));
+                if (over) expired.addAll(held.views.values());
+                return over;
+            });
+        }
+        expired.forEach(SharedView::release);
+    }
+}

@@ -1,0 +1,287 @@
+package io.sluice.search.serve;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sluice.capacity.Cancellable;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.index.LocalCopies;
+import io.sluice.index.ShardView;
+import io.sluice.mapping.Schemas;
+import io.sluice.search.lucene.LuceneSearch;
+import io.sluice.search.lucene.MemoryShares;
+import io.sluice.search.lucene.OpenShard;
+import io.sluice.search.message.Findings;
+import io.sluice.search.message.Hit;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.NodeAnswer;
+import io.sluice.search.message.NodeAnswer.Cause;
+import io.sluice.search.message.NodeAnswer.Refusal;
+import io.sluice.search.message.NodeAnswer.Served;
+import io.sluice.search.message.NodeFetch;
+import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.ShardSearcher;
+import io.sluice.search.message.Task;
+import io.sluice.shard.Freshness;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.lucene.search.IndexSearcher;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Searches this node's copies. It takes each view on the caller's thread, before any queue or cache, so a search that starts
+ * after another has ended cannot see an earlier checkpoint.
+ */
+public final class LocalSearcher implements ShardSearcher {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalSearcher.class);
+    private static final long TOKEN_WAIT_MILLIS = 2_000;
+    private static final int COSTLY_WINDOW = 500;
+
+    /** What a scroll, a point in time or a fetch has in place of a proof: its view was judged when it was first taken. */
+    private static final Freshness FIXED = () -> 0;
+
+    private final LocalCopies copies;
+    private final CatalogService catalog;
+    private final Schemas schemas;
+    private final Lanes lanes;
+    private final LuceneSearch lucene;
+    private final Results results;
+    private final HeldViews held = new HeldViews();
+    private final Map<Cause, Counter> refused = new EnumMap<>(Cause.class);
+
+    private record Taken(ShardRef ref, SharedView view, Freshness freshness, OpenShard open) {}
+
+    public LocalSearcher(
+            LocalCopies copies,
+            CatalogService catalog,
+            Schemas schemas,
+            Lanes lanes,
+            MemoryShares memory,
+            MeterRegistry meters) {
+        this.copies = copies;
+        this.catalog = catalog;
+        this.schemas = schemas;
+        this.lanes = lanes;
+        this.lucene = new LuceneSearch(memory);
+        this.results = new Results(memory.results(), meters);
+        for (Cause cause : Cause.values())
+            refused.put(
+                    cause,
+                    meters.counter(
+                            "sluice.search.refusals", "cause", cause.name().toLowerCase(Locale.ROOT)));
+    }
+
+    @Override
+    public CompletableFuture<NodeAnswer> query(NodeQuery query) {
+        long arrivedNanos = System.nanoTime();
+        CompletableFuture<?> ready =
+                query.patient() ? Cancellable.then(mappings(query), _ -> tokens(query)) : mappings(query);
+        return Cancellable.then(ready, _ -> {
+            List<Taken> taken = new ArrayList<>(query.shards().size());
+            try {
+                return answer(query, taken, arrivedNanos);
+            } finally {
+                taken.forEach(shard -> shard.view().release());
+            }
+        });
+    }
+
+    /** The gatherer may know a field that this node does not, and a search must not take that field for unmapped. */
+    private CompletableFuture<?> mappings(NodeQuery query) {
+        Catalog known = catalog.current();
+        for (ShardRef shard : query.shards()) {
+            IndexMetadata index = known.byUuid(shard.index().uuid());
+            if (index == null || index.mappingVersion() < shard.index().mappingVersion())
+                return catalog.refresh().copy();
+        }
+        return CompletableFuture.completedFuture(known);
+    }
+
+    private CompletableFuture<Void> tokens(NodeQuery query) {
+        CompletableFuture<?>[] waits = query.shards().stream()
+                .filter(shard -> shard.minSeqNo() >= 0)
+                .map(shard -> copies.awaitSeqNo(shard.id(), shard.minSeqNo()))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<Void> all =
+                CompletableFuture.allOf(waits).orTimeout(TOKEN_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+        for (CompletableFuture<?> wait : waits) Cancellable.cancelWhenDone(all, wait);
+        return all.exceptionally(_ -> null);
+    }
+
+    private CompletableFuture<NodeAnswer> answer(NodeQuery query, List<Taken> taken, long arrivedNanos) {
+        Task task = query.task();
+        List<Refusal> refusals = new ArrayList<>();
+        for (ShardRef shard : query.shards()) {
+            Refusal refusal = take(task, shard, taken);
+            if (refusal == null) continue;
+            refusals.add(refusal);
+            Objects.requireNonNull(refused.get(refusal.cause())).increment();
+        }
+        if (taken.isEmpty())
+            return CompletableFuture.completedFuture(new NodeAnswer(List.of(), refusals, Findings.NONE));
+        Share share = query.share() == Share.WHOLE && !refusals.isEmpty() ? Share.FETCH_ALL : query.share();
+        if (task.lease() != null || share == Share.FETCH_LATER)
+            taken.forEach(shard -> held.hold(task.lease(), shard.ref().id(), shard.view()));
+        return Cancellable.map(find(task, taken, share, query.countLimit()), findings -> {
+            // Read before the ages, so that a pause between the two can only make a proof look older.
+            long spentMillis = (System.nanoTime() - arrivedNanos) / 1_000_000;
+            return new NodeAnswer(
+                    taken.stream().map(shard -> served(shard, spentMillis)).toList(), refusals, findings);
+        });
+    }
+
+    private static Served served(Taken shard, long spentMillis) {
+        ShardView view = shard.view().view();
+        return new Served(
+                shard.ref().rank(),
+                view.checkpoint(),
+                view.maxSeqNo(),
+                shard.freshness().ageMillis() - spentMillis);
+    }
+
+    /** Adds the shard's view to the list, or says why the copy will not serve. */
+    private @Nullable Refusal take(Task task, ShardRef shard, List<Taken> taken) {
+        if (shard.pin() != null) {
+            add(shard, held.take(task.lease(), shard.id(), shard.pin().checkpoint()), FIXED, taken);
+            return null;
+        }
+        LocalCopies.ProvenView proven = copies.acquire(shard.id());
+        if (proven == null) {
+            metadata(shard);
+            return new Refusal(shard.rank(), Cause.NOT_READY, "has no copy that has caught up");
+        }
+        Refusal refusal = judge(task, shard, proven);
+        if (refusal == null) add(shard, new SharedView(proven.view()), proven.freshness(), taken);
+        else proven.view().close();
+        return refusal;
+    }
+
+    private static @Nullable Refusal judge(Task task, ShardRef shard, LocalCopies.ProvenView proven) {
+        ShardView view = proven.view();
+        long ageMillis = proven.freshness().ageMillis();
+        if (ageMillis > task.maxAgeMillis())
+            return Refusal.stale(shard.rank(), view.checkpoint(), ageMillis, task.maxAgeMillis());
+        if (view.maxSeqNo() >= shard.minSeqNo()) return null;
+        return new Refusal(
+                shard.rank(),
+                Cause.BEHIND_TOKEN,
+                "has operations up to " + view.maxSeqNo() + " and the token needs " + shard.minSeqNo());
+    }
+
+    private void add(ShardRef shard, SharedView view, Freshness freshness, List<Taken> taken) {
+        try {
+            // Read after the view was taken, so that it knows every field in the checkpoint.
+            IndexMetadata index = metadata(shard);
+            IndexRef local = new IndexRef(
+                    index.name(),
+                    index.uuid(),
+                    index.mappingVersion(),
+                    shard.index().filter());
+            taken.add(new Taken(
+                    shard,
+                    view,
+                    freshness,
+                    new OpenShard(
+                            shard.rank(), local, schemas.of(index), view.view().reader())));
+        } catch (RuntimeException e) {
+            view.release();
+            throw e;
+        }
+    }
+
+    private IndexMetadata metadata(ShardRef shard) {
+        IndexMetadata index = catalog.current().byUuid(shard.index().uuid());
+        if (index == null) throw SluiceException.indexNotFound(shard.index().name());
+        return index;
+    }
+
+    private CompletableFuture<Findings> find(Task task, List<Taken> taken, Share share, int countLimit) {
+        Lane lane = task.wide() || task.body().request().window() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
+        Supplier<CompletableFuture<LuceneSearch.Result>> search =
+                () -> submit(lane, taken, pulse -> lucene.search(task, open(taken), share, countLimit, pulse));
+        if (task.after() != null || task.mixedSort() || !task.body().repeats())
+            return Cancellable.map(search.get(), LuceneSearch.Result::findings);
+        List<Results.Shard> shards = taken.stream()
+                .map(shard -> new Results.Shard(
+                        shard.open().index(), shard.ref().number(), shard.ref().rank()))
+                .toList();
+        return results.get(
+                new Results.Question(task.body(), share, countLimit, shards),
+                taken.stream().map(shard -> shard.view().view().checkpoint()).toList(),
+                search);
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
+        List<Taken> taken = new ArrayList<>();
+        try {
+            fetch.shards().forEach(shard -> take(fetch.task(), shard, taken));
+            Lane lane = fetch.hits().size() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
+            return submit(
+                    lane,
+                    taken,
+                    pulse -> lucene.fetch(fetch.task(), open(taken), fetch.hits(), pulse).stream()
+                            .map(Hit::json)
+                            .toList());
+        } catch (SluiceException e) {
+            return CompletableFuture.failedFuture(e);
+        } finally {
+            taken.forEach(shard -> shard.view().release());
+        }
+    }
+
+    private static List<OpenShard> open(List<Taken> taken) {
+        return taken.stream().map(Taken::open).toList();
+    }
+
+    /** The work holds the views itself, since it can outlast the caller that started it. */
+    private static <T> CompletableFuture<T> submit(Lane lane, List<Taken> taken, Lane.Work<T> work) {
+        taken.forEach(shard -> shard.view().retain());
+        return lane.submit(
+                pulse -> {
+                    try {
+                        return work.run(pulse);
+                    } catch (IndexSearcher.TooManyClauses e) {
+                        throw new SluiceException(
+                                400,
+                                "too_many_clauses",
+                                "the query expands to more than " + e.getMaxClauseCount() + " clauses");
+                    } catch (IOException | UncheckedIOException | IndexOutOfBoundsException | InternalError e) {
+                        LOG.warn(
+                                "cannot read {}", taken.stream().map(Taken::ref).toList(), e);
+                        taken.forEach(shard -> shard.view().view().reportReadFailure());
+                        throw new SluiceException(500, "corrupt_index_exception", "cannot read its files: " + e);
+                    }
+                },
+                () -> taken.forEach(shard -> shard.view().release()));
+    }
+
+    @Override
+    public void release(String leaseId) {
+        held.release(leaseId);
+    }
+
+    /** Call it a few times a second, on a thread that may close files. */
+    public void closeExpiredViews() {
+        held.closeExpired(uuid -> catalog.current().byUuid(uuid) != null);
+    }
+
+    public void closeAllViews() {
+        held.closeExpired(_ -> false);
+    }
+}

@@ -1,0 +1,107 @@
+package io.sluice.search.serve;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sluice.capacity.Cancellable;
+import io.sluice.id.CheckpointId;
+import io.sluice.search.lucene.LuceneSearch;
+import io.sluice.search.message.Findings;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.request.SearchBody;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.Supplier;
+
+/**
+ * Does the same search of the same checkpoints only once, whether it has finished or is under way. Callers have already taken
+ * those checkpoints' views and judged their freshness, so a shared answer is as good as their own. Any thread may call it.
+ */
+final class Results {
+    private static final int BYTES_PER_HIT = 160;
+    private static final int BYTES_PER_SHARD = 160;
+
+    /** It leaves out the checkpoints, so that a popular search keeps its one place in the cache through refreshes. */
+    record Question(SearchBody body, Share share, int countLimit, List<Shard> shards) {}
+
+    record Shard(IndexRef index, int number, int rank) {}
+
+    private record Finished(List<CheckpointId> checkpoints, Findings findings) {}
+
+    private record FlightKey(Question question, List<CheckpointId> checkpoints) {}
+
+    private static final class Flight {
+        final CompletableFuture<Findings> findings = new CompletableFuture<>();
+
+        /** Changed only inside the map's own lock for its key. */
+        int waiters;
+    }
+
+    private final Cache<Question, Finished> finished;
+    private final ConcurrentMap<FlightKey, Flight> flights = new ConcurrentHashMap<>();
+    private final Counter cached;
+    private final Counter joined;
+    private final Counter searched;
+
+    Results(long maxBytes, MeterRegistry meters) {
+        this.finished = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(maxBytes)
+                .weigher(Results::weight)
+                .build();
+        this.cached = meters.counter("sluice.search.results", "source", "cached");
+        this.joined = meters.counter("sluice.search.results", "source", "joined");
+        this.searched = meters.counter("sluice.search.results", "source", "searched");
+    }
+
+    private static int weight(Question question, Finished result) {
+        Findings findings = result.findings();
+        long bytes = findings.matches().jsonBytes()
+                + findings.aggregations().length
+                + (long) BYTES_PER_HIT * findings.matches().hits().size()
+                + (long) BYTES_PER_SHARD * question.shards().size();
+        return (int) Math.min(Integer.MAX_VALUE, bytes + question.body().memoryBytes());
+    }
+
+    /** Starts the search on this thread if it is needed. It is cancelled once every caller has cancelled. */
+    CompletableFuture<Findings> get(
+            Question question,
+            List<CheckpointId> checkpoints,
+            Supplier<CompletableFuture<LuceneSearch.Result>> search) {
+        Finished known = finished.getIfPresent(question);
+        if (known != null && known.checkpoints().equals(checkpoints)) {
+            cached.increment();
+            return CompletableFuture.completedFuture(known.findings());
+        }
+        FlightKey key = new FlightKey(question, checkpoints);
+        Flight fresh = new Flight();
+        Flight flight = flights.compute(key, (_, current) -> {
+            Flight chosen = current == null ? fresh : current;
+            chosen.waiters++;
+            return chosen;
+        });
+        CompletableFuture<Findings> own = flight.findings.copy();
+        own.whenComplete((_, _) -> leave(key, flight));
+        if (flight.equals(fresh)) {
+            searched.increment();
+            CompletableFuture<Findings> work = Cancellable.map(search.get(), result -> {
+                if (result.timeless()) finished.put(question, new Finished(checkpoints, result.findings()));
+                return result.findings();
+            });
+            Cancellable.forward(work, flight.findings);
+            Cancellable.cancelWhenDone(flight.findings, work);
+        } else {
+            joined.increment();
+        }
+        return own;
+    }
+
+    private void leave(FlightKey key, Flight flight) {
+        if (flights.computeIfPresent(key, (_, current) -> --current.waiters == 0 ? null : current) == null)
+            flight.findings.cancel(false);
+    }
+}

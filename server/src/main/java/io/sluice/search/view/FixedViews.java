@@ -1,0 +1,227 @@
+package io.sluice.search.view;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.capacity.Cancellable;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.error.SluiceException;
+import io.sluice.search.answer.Answer;
+import io.sluice.search.answer.AnswerStyle;
+import io.sluice.search.answer.Answers;
+import io.sluice.search.gather.Peers;
+import io.sluice.search.gather.Search;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Opens fixed views on this node, and reaches those of any node. Any thread may call it, and no call blocks. */
+public final class FixedViews {
+    /** In place of a keep-alive, to leave its length as it is. */
+    public static final long SAME_KEEP_ALIVE = -1;
+
+    private static final int MAX_OPEN = 500;
+
+    /** The shards' nodes hold on a little longer than the home, which decides. */
+    private static final long LEASE_MARGIN_MILLIS = 30_000;
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Transport.Action NEXT_PAGE = action("next-page");
+    private static final Transport.Action SHARDS = action("shards");
+    private static final Transport.Action CLOSE = action("close");
+    private static final Transport.Action LIST = action("list");
+
+    public enum Kind {
+        SCROLL,
+        POINT_IN_TIME
+    }
+
+    public record Description(String id, long createdMillis, long keepAliveMillis) {}
+
+    public record PinnedShards(List<ShardRef> shards, Task.Lease lease) {}
+
+    private final ClusterView cluster;
+    private final Transport transport;
+    private final Answers answers;
+    private final Peers peers;
+    private final ConcurrentMap<String, OpenView> open = new ConcurrentHashMap<>();
+    private final AtomicInteger opening = new AtomicInteger();
+
+    public FixedViews(ClusterView cluster, Transport transport, Answers answers, Peers peers) {
+        this.cluster = cluster;
+        this.transport = transport;
+        this.answers = answers;
+        this.peers = peers;
+        handle(NEXT_PAGE, in -> find(in.string(), Kind.SCROLL).nextPage(answers, in.number(), in.flag()));
+        handleAtOnce(SHARDS, (in, out) -> {
+            OpenView view = find(in.string(), Kind.POINT_IN_TIME);
+            out.list(view.shards, ShardRef::writeTo)
+                    .number(view.renew(in.number()).keepAliveMillis());
+        });
+        handleAtOnce(CLOSE, (in, out) -> out.flag(closeHere(in.string(), in.choice(Kind.values()))));
+        handleAtOnce(LIST, (in, out) -> {
+            Kind kind = in.choice(Kind.values());
+            List<Description> views = open.values().stream()
+                    .filter(view -> view.kind == kind && !view.expired())
+                    .map(OpenView::describe)
+                    .toList();
+            out.list(
+                    views,
+                    (view, _) ->
+                            out.string(view.id()).number(view.createdMillis()).number(view.keepAliveMillis()));
+        });
+    }
+
+    private static Transport.Action action(String name) {
+        return new Transport.Action("search/fixed/" + name, Transport.Lane.SEARCH);
+    }
+
+    private void handle(Transport.Action action, Function<Decoder, CompletableFuture<byte[]>> handler) {
+        transport.register(
+                action,
+                (_, request) -> Cancellable.then(CompletableFuture.completedFuture(new Decoder(request)), handler));
+    }
+
+    private void handleAtOnce(Transport.Action action, BiConsumer<Decoder, Encoder> handler) {
+        handle(action, in -> {
+            Encoder out = new Encoder();
+            handler.accept(in, out);
+            return CompletableFuture.completedFuture(out.toBytes());
+        });
+    }
+
+    static Task.Lease lease(String id, long keepAliveMillis) {
+        return new Task.Lease(id, keepAliveMillis + LEASE_MARGIN_MILLIS);
+    }
+
+    /** The id of the view that {@link #open} made with this answer. */
+    public static String idOf(Answer first) {
+        return Objects.requireNonNull(first.search().task().lease()).id();
+    }
+
+    /** Runs the search, and keeps the views that answered it. */
+    public CompletableFuture<Answer> open(Kind kind, Search search, AnswerStyle style, long keepAliveMillis) {
+        if (opening.incrementAndGet() + open.size() > MAX_OPEN) {
+            opening.decrementAndGet();
+            throw SluiceException.rejected("this node has " + MAX_OPEN
+                    + " scrolls and points in time open already. Delete those that are finished.");
+        }
+        String id = ViewId.random(cluster.localNode()).toString();
+        CompletableFuture<Answer> opened =
+                Cancellable.map(answers.to(search.under(lease(id, keepAliveMillis)), style), first -> {
+                    open.put(id, new OpenView(id, kind, first, keepAliveMillis));
+                    return kind == Kind.SCROLL
+                            ? first.asScrollPage(id, first.gathered().total())
+                            : first;
+                });
+        opened.whenComplete((_, failure) -> {
+            opening.decrementAndGet();
+            if (failure == null) return;
+            open.remove(id);
+            release(id, search.shards());
+        });
+        return opened;
+    }
+
+    /** The JSON of a scroll's next page. */
+    public CompletableFuture<byte[]> nextPage(String id, long keepAliveMillis, boolean totalAsInt) {
+        return callHome(
+                id,
+                Kind.SCROLL,
+                NEXT_PAGE,
+                new Encoder().string(id).number(keepAliveMillis).flag(totalAsInt));
+    }
+
+    public CompletableFuture<PinnedShards> shardsOf(String pointInTime, long keepAliveMillis) {
+        return callHome(
+                        pointInTime,
+                        Kind.POINT_IN_TIME,
+                        SHARDS,
+                        new Encoder().string(pointInTime).number(keepAliveMillis))
+                .thenApply(reply -> {
+                    Decoder in = new Decoder(reply);
+                    return new PinnedShards(in.list(ShardRef::readFrom), new Task.Lease(pointInTime, in.number()));
+                });
+    }
+
+    /** Completes with whether it was open. */
+    public CompletableFuture<Boolean> close(String id, Kind kind) {
+        if (!cluster.layout().nodes().containsKey(ViewId.parse(id, kind).home()))
+            return CompletableFuture.completedFuture(false);
+        return callHome(id, kind, CLOSE, new Encoder().string(id).number(kind.ordinal()))
+                .thenApply(reply -> new Decoder(reply).flag());
+    }
+
+    /** Those of every live node. */
+    public CompletableFuture<List<Description>> list(Kind kind) {
+        byte[] request = new Encoder().number(kind.ordinal()).toBytes();
+        CompletableFuture<List<Description>> all = CompletableFuture.completedFuture(List.of());
+        for (Layout.Member node : cluster.layout().nodes().values()) {
+            if (!node.alive()) continue;
+            all = all.thenCombine(
+                    transport.call(node.name(), LIST, request, CALL_TIMEOUT),
+                    (earlier, reply) -> Stream.concat(
+                                    earlier.stream(),
+                                    new Decoder(reply)
+                                                    .list(in -> new Description(in.string(), in.number(), in.number()))
+                                                    .stream())
+                            .toList());
+        }
+        return all;
+    }
+
+    private CompletableFuture<byte[]> callHome(String id, Kind kind, Transport.Action action, Encoder request) {
+        String home = ViewId.parse(id, kind).home();
+        if (cluster.layout().epoch() == 0)
+            throw new SluiceException(
+                    503, "cluster_manager_not_discovered_exception", "this node has not joined the cluster yet");
+        if (!cluster.layout().nodes().containsKey(home)) throw Task.Lease.missing(id);
+        return transport.call(home, action, request.toBytes(), CALL_TIMEOUT);
+    }
+
+    private OpenView find(String id, Kind kind) {
+        OpenView view = open.get(id);
+        if (view == null || view.kind != kind || view.expired()) throw Task.Lease.missing(id);
+        return view;
+    }
+
+    private boolean closeHere(String id, Kind kind) {
+        OpenView view = open.get(id);
+        if (view == null || view.kind != kind || !open.remove(id, view)) return false;
+        release(id, view.shards);
+        return !view.expired();
+    }
+
+    /** Every copy is told, since one that was passed over while the view was opened may hold the lease too. */
+    private void release(String id, List<ShardRef> shards) {
+        Set<String> nodes = new HashSet<>();
+        for (ShardRef shard : shards) {
+            Layout.Assignment assignment = cluster.layout().shards().get(shard.id());
+            if (assignment != null) nodes.addAll(assignment.copies());
+            if (shard.pin() != null) nodes.add(shard.pin().node());
+        }
+        nodes.forEach(node -> peers.release(node, id));
+    }
+
+    public void closeExpired() {
+        open.forEach((id, view) -> {
+            if (view.expired()) closeHere(id, view.kind);
+        });
+    }
+
+    public int openHere() {
+        return open.size();
+    }
+}

@@ -1,0 +1,107 @@
+package io.sluice.search.view;
+
+import io.sluice.capacity.Cancellable;
+import io.sluice.error.SluiceException;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import io.sluice.search.answer.Answer;
+import io.sluice.search.answer.AnswerStyle;
+import io.sluice.search.answer.Answers;
+import io.sluice.search.gather.Gathered;
+import io.sluice.search.gather.Preference;
+import io.sluice.search.gather.Search;
+import io.sluice.search.message.Hit;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A fixed view at its home. Any thread may call it. */
+final class OpenView {
+    final FixedViews.Kind kind;
+
+    final List<ShardRef> shards;
+
+    private final String id;
+    private final Task task;
+    private final Duration timeout;
+    private final AnswerStyle style;
+    private final long total;
+    private long keepAliveMillis;
+    private long expiresNanos;
+    private @Nullable Hit last;
+    private boolean paging;
+
+    OpenView(String id, FixedViews.Kind kind, Answer first, long keepAliveMillis) {
+        this.id = id;
+        this.kind = kind;
+        this.shards =
+                first.gathered().sources().stream().map(Gathered.Source::pinned).toList();
+        this.task = first.search().task();
+        this.timeout = first.search().timeout();
+        this.style = new AnswerStyle(
+                false,
+                first.style().typedKeys(),
+                false,
+                first.style().checkpoints(),
+                false,
+                first.style().token());
+        this.total = first.gathered().total();
+        this.last = lastOf(first.gathered(), null);
+        this.keepAliveMillis = keepAliveMillis;
+        this.expiresNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(keepAliveMillis);
+    }
+
+    private static @Nullable Hit lastOf(Gathered gathered, @Nullable Hit earlier) {
+        return gathered.page().isEmpty() ? earlier : gathered.page().getLast().withJson(Hit.NOT_FETCHED);
+    }
+
+    synchronized FixedViews.Description describe() {
+        return new FixedViews.Description(id, task.nowMillis(), keepAliveMillis);
+    }
+
+    synchronized boolean expired() {
+        return !paging && System.nanoTime() - expiresNanos >= 0;
+    }
+
+    /** Starts the keep-alive again, with a new length unless that is negative. Returns the lease for the shards' nodes. */
+    synchronized Task.Lease renew(long newKeepAliveMillis) {
+        // Others may share a point in time, so one search cannot shorten its life.
+        long least = kind == FixedViews.Kind.POINT_IN_TIME ? keepAliveMillis : 0;
+        if (newKeepAliveMillis >= least) keepAliveMillis = newKeepAliveMillis;
+        expiresNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(keepAliveMillis);
+        return FixedViews.lease(id, keepAliveMillis);
+    }
+
+    /** The scroll moves on only if the page is made, so a page that fails can be asked for again. */
+    CompletableFuture<byte[]> nextPage(Answers answers, long newKeepAliveMillis, boolean totalAsInt) {
+        Search search = new Search(
+                startPage(newKeepAliveMillis), shards, Preference.DEFAULT, false, timeout, Moment.now(Clock.SYSTEM));
+        CompletableFuture<Answer> answer = answers.to(search, style.withTotalAsInt(totalAsInt));
+        CompletableFuture<byte[]> page = new CompletableFuture<>();
+        Cancellable.cancelWhenDone(page, answer);
+        Cancellable.forward(answer.thenApply(this::render).whenComplete((_, _) -> endPage()), page);
+        return page;
+    }
+
+    private synchronized Task startPage(long newKeepAliveMillis) {
+        if (paging) throw SluiceException.rejected("the previous page of this scroll is still being made");
+        paging = true;
+        return new Task(task.body(), task.nowMillis(), Task.ANY_AGE, task.wide(), renew(newKeepAliveMillis), last);
+    }
+
+    private byte[] render(Answer answer) {
+        byte[] body = answer.asScrollPage(id, total).render().body();
+        synchronized (this) {
+            last = lastOf(answer.gathered(), last);
+        }
+        return body;
+    }
+
+    private synchronized void endPage() {
+        paging = false;
+    }
+}

@@ -1,0 +1,34 @@
+package io.sluice.source;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds what a document holds at a dotted path, any part of which may be an array, or a key with dots in it. */
+public final class SourcePaths {
+    private SourcePaths() {}
+
+    /** The strings, numbers and booleans, in the document's order. */
+    public static List<JsonNode> values(JsonNode source, String path) {
+        return valuesAndNulls(source, path).filter(node -> !node.isNull()).toList();
+    }
+
+    public static Stream<JsonNode> valuesAndNulls(JsonNode source, String path) {
+        return follow(source, path).flatMap(SourcePaths::elements).filter(JsonNode::isValueNode);
+    }
+
+    /** Whatever is at the path's end, as it is. */
+    public static Stream<JsonNode> follow(JsonNode node, String path) {
+        return elements(node).flatMap(JsonNode::propertyStream).flatMap(member -> {
+            String key = member.getKey();
+            if (path.equals(key)) return Stream.of(member.getValue());
+            return path.startsWith(key + ".")
+                    ? follow(member.getValue(), path.substring(key.length() + 1))
+                    : Stream.empty();
+        });
+    }
+
+    private static Stream<JsonNode> elements(JsonNode node) {
+        return node.isArray() ? node.valueStream().flatMap(SourcePaths::elements) : Stream.of(node);
+    }
+}

@@ -1,0 +1,87 @@
+package io.sluice.write;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.error.SluiceException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One request about one document. */
+public record Operation(String id, @Nullable String routing, Condition condition, Action action) {
+    public static final int MAX_SOURCE_BYTES = 16 << 20;
+
+    /** What an operation costs beside its own bytes: the objects around it, and the document that it may load. */
+    private static final int OVERHEAD_BYTES = 2048;
+
+    public sealed interface Action {}
+
+    public record Index(byte[] source) implements Action {}
+
+    /** Merges {@code changes} into the document. If there is none, {@code upsert} becomes it. */
+    public record Update(byte[] changes, byte @Nullable [] upsert, boolean detectNoop, boolean returnSource)
+            implements Action {}
+
+    public record Delete() implements Action {}
+
+    /** Reads the latest write if it is {@code realtime}, and otherwise the published checkpoint. */
+    public record Get(boolean realtime) implements Action {}
+
+    public static void requireWithinLimit(String id, int sourceBytes) {
+        if (sourceBytes > MAX_SOURCE_BYTES) {
+            throw SluiceException.illegalArgument(
+                    "document [" + id + "] has " + sourceBytes + " bytes, and the limit is " + MAX_SOURCE_BYTES);
+        }
+    }
+
+    public static Operation readFrom(Decoder in) {
+        return new Operation(
+                in.string(),
+                in.optionalString(),
+                Condition.readFrom(in),
+                switch (in.count()) {
+                    case 0 -> new Index(in.bytes());
+                    case 1 -> new Update(in.bytes(), in.optional(Decoder::bytes), in.flag(), in.flag());
+                    case 2 -> new Delete();
+                    case 3 -> new Get(in.flag());
+                    default -> throw new CorruptDataException("unknown operation");
+                });
+    }
+
+    public void writeTo(Encoder out) {
+        condition.writeTo(out.string(id).optionalString(routing));
+        switch (action) {
+            case Index index -> out.number(0).bytes(index.source());
+            case Update update ->
+                out.number(1)
+                        .bytes(update.changes())
+                        .optional(update.upsert(), (bytes, _) -> out.bytes(bytes))
+                        .flag(update.detectNoop())
+                        .flag(update.returnSource());
+            case Delete _ -> out.number(2);
+            case Get get -> out.number(3).flag(get.realtime());
+        }
+    }
+
+    public boolean writes() {
+        return !(action instanceof Get);
+    }
+
+    /** An estimate of the memory that it takes on its way, which also tracks the time to apply it. */
+    public long costBytes() {
+        return OVERHEAD_BYTES
+                + (routing == null ? 0L : routing.length())
+                + switch (action) {
+                    case Index index -> index.source().length;
+                    case Update update ->
+                        update.changes().length + (update.upsert() == null ? 0 : update.upsert().length);
+                    case Delete _, Get _ -> 0;
+                };
+    }
+
+    public static long costBytes(List<Operation> operations) {
+        long total = 0;
+        for (Operation operation : operations) total += operation.costBytes();
+        return total;
+    }
+}

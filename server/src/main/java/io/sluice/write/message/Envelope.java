@@ -1,0 +1,29 @@
+package io.sluice.write.message;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.id.ShardId;
+import io.sluice.transport.Transport;
+
+/**
+ * One attempt at a request. A call between nodes carries a list of these, and is answered with a list of replies.
+ *
+ * @param inDoubt whether an earlier attempt may have arrived somewhere, or may still
+ * @param waitedMillis since its first attempt began
+ */
+public record Envelope(ShardId shard, boolean inDoubt, long waitedMillis, ShardRequest request) {
+    public static final Transport.Action ACTION = new Transport.Action("primary", Transport.Lane.WRITE);
+
+    public static Envelope readFrom(Decoder in) {
+        return new Envelope(ShardId.readFrom(in), in.flag(), in.number(), ShardRequest.readFrom(in));
+    }
+
+    public Envelope afterWaiting(long millis) {
+        return new Envelope(shard, inDoubt, waitedMillis + millis, request);
+    }
+
+    public void writeTo(Encoder out) {
+        shard.writeTo(out);
+        request.writeTo(out.flag(inDoubt).number(waitedMillis));
+    }
+}

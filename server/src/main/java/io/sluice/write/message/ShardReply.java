@@ -1,0 +1,55 @@
+package io.sluice.write.message;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.write.Outcome;
+import io.sluice.write.ShardStats;
+import java.util.List;
+
+/** A primary's answer to one attempt at a {@link ShardRequest}. */
+public sealed interface ShardReply {
+    /** One outcome for each operation, if there were any. All that they depend on is at or before {@code maxSeqNo}. */
+    record Done(List<Outcome> outcomes, long maxSeqNo) implements ShardReply {}
+
+    record Counted(ShardStats stats) implements ShardReply {}
+
+    /** This attempt did nothing, because the shard has no active primary on that node. */
+    record NotHere() implements ShardReply {}
+
+    /** This attempt did nothing, because of overload. */
+    record Refused(String reason) implements ShardReply {}
+
+    /** This attempt may or may not have taken effect. */
+    record Unknown(String reason) implements ShardReply {}
+
+    static ShardReply of(Throwable failure) {
+        Throwable cause = Failures.unwrap(failure);
+        if (!(cause instanceof SluiceException known)) return new Unknown(cause.toString());
+        return known.status() == 429 ? new Refused(known.reason()) : new Unknown(known.reason());
+    }
+
+    static ShardReply readFrom(Decoder in) {
+        return switch (in.count()) {
+            case 0 -> new Done(in.list(Outcome::readFrom), in.number());
+            case 1 -> new Counted(ShardStats.readFrom(in));
+            case 2 -> new NotHere();
+            case 3 -> new Refused(in.string());
+            case 4 -> new Unknown(in.string());
+            default -> throw new CorruptDataException("unknown reply");
+        };
+    }
+
+    default void writeTo(Encoder out) {
+        switch (this) {
+            case Done done ->
+                out.number(0).list(done.outcomes(), Outcome::writeTo).number(done.maxSeqNo());
+            case Counted counted -> counted.stats().writeTo(out.number(1));
+            case NotHere _ -> out.number(2);
+            case Refused refused -> out.number(3).string(refused.reason());
+            case Unknown unknown -> out.number(4).string(unknown.reason());
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.sluice.write.message;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.write.Matches;
+import io.sluice.write.Operation;
+import java.util.List;
+
+/** What a router asks of a primary. Each may be sent any number of times. */
+public sealed interface ShardRequest {
+    /** Writes, to be applied under the mapping that the sender knew or a later one. */
+    record Writes(Stamp stamp, long mappingVersion, List<Operation> operations) implements ShardRequest {}
+
+    record Reads(List<Operation> operations) implements ShardRequest {}
+
+    /** Waits until every copy that may serve has the operation. */
+    record AwaitVisible(long seqNo, boolean publishNow) implements ShardRequest {}
+
+    /** Publishes every write so far, and waits until every copy that may serve has it. */
+    record Refresh() implements ShardRequest {}
+
+    /** Merges and then refreshes. Without a number of segments it does only what the merge policy would. */
+    record Merge(int maxSegments, boolean onlyDeletes) implements ShardRequest {}
+
+    record Stats() implements ShardRequest {}
+
+    record Find(long mappingVersion, Matches matches) implements ShardRequest {}
+
+    static ShardRequest readFrom(Decoder in) {
+        return switch (in.count()) {
+            case 0 -> new Writes(Stamp.readFrom(in), in.number(), in.list(Operation::readFrom));
+            case 1 -> new Reads(in.list(Operation::readFrom));
+            case 2 -> new AwaitVisible(in.number(), in.flag());
+            case 3 -> new Refresh();
+            case 4 -> new Merge(in.count(), in.flag());
+            case 5 -> new Stats();
+            case 6 -> new Find(in.number(), Matches.readFrom(in));
+            default -> throw new CorruptDataException("unknown request");
+        };
+    }
+
+    default void writeTo(Encoder out) {
+        switch (this) {
+            case Writes writes -> {
+                writes.stamp().writeTo(out.number(0));
+                out.number(writes.mappingVersion()).list(writes.operations(), Operation::writeTo);
+            }
+            case Reads reads -> out.number(1).list(reads.operations(), Operation::writeTo);
+            case AwaitVisible await -> out.number(2).number(await.seqNo()).flag(await.publishNow());
+            case Refresh _ -> out.number(3);
+            case Merge merge -> out.number(4).number(merge.maxSegments()).flag(merge.onlyDeletes());
+            case Stats _ -> out.number(5);
+            case Find find -> find.matches().writeTo(out.number(6).number(find.mappingVersion()));
+        }
+    }
+
+    default long costBytes() {
+        return switch (this) {
+            case Writes writes -> Operation.costBytes(writes.operations());
+            case Reads reads -> Operation.costBytes(reads.operations());
+            case Find find -> 512L * find.matches().size();
+            case AwaitVisible _, Refresh _, Merge _, Stats _ -> 512;
+        };
+    }
+}

@@ -1,0 +1,180 @@
+package io.sluice.write.primary;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schema;
+import io.sluice.write.Condition;
+import io.sluice.write.Document;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.Revision;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pass over a batch of writes, in its shard's turn. {@link #prepare} does the reading and parsing and changes
+ * nothing, so it needs no lock; {@link #apply} changes the index.
+ */
+final class Batch {
+    /** A small update can stand for a large document, so the request's own size does not bound a batch's. */
+    static final long MAX_DOCUMENT_BYTES = 32 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Batch.class);
+
+    private final List<Operation> operations;
+    private final Map<Integer, SluiceException> failed;
+    private final Schema schema;
+    private final ShardDocuments documents;
+    private final Ledger ledger;
+    private final @Nullable Decision[] prepared;
+
+    private final List<Outcome> outcomes = new ArrayList<>();
+    private final Map<String, Document> latest = new HashMap<>();
+    private final List<Document> written = new ArrayList<>();
+    private long loadedBytes;
+
+    /** The operations at the positions in {@code failed} are known to fail, since their new fields were refused. */
+    Batch(
+            List<Operation> operations,
+            Map<Integer, SluiceException> failed,
+            Schema schema,
+            ShardDocuments documents,
+            Ledger ledger) {
+        this.operations = operations;
+        this.failed = failed;
+        this.schema = schema;
+        this.documents = documents;
+        this.ledger = ledger;
+        this.prepared = new Decision[operations.size()];
+    }
+
+    /**
+     * Decides the first operation on each id. A later one depends on whether Lucene takes the earlier, so it is only
+     * searched for new fields.
+     *
+     * @return what to add to the mapping before the batch can be applied, by the position that needs it
+     */
+    Map<Integer, ObjectNode> prepare() throws IOException {
+        Map<Integer, ObjectNode> additions = new LinkedHashMap<>();
+        Set<String> ids = new HashSet<>();
+        for (int i = 0; i < prepared.length; i++) {
+            Operation operation = operations.get(i);
+            SluiceException failure = failed.get(i);
+            Decision decision;
+            if (failure != null) decision = prepared[i] = new Decision.Answer(new Outcome.Failed(failure));
+            else if (ids.add(operation.id())) decision = prepared[i] = decide(operation);
+            else decision = newFieldsOf(operation);
+            if (decision instanceof Decision.NeedsMapping needed) additions.put(i, needed.addition());
+        }
+        return additions;
+    }
+
+    private @Nullable Decision newFieldsOf(Operation operation) {
+        return switch (operation.action()) {
+            case Operation.Index index -> newFieldsOf(operation, index.source());
+            case Operation.Update update -> {
+                Decision decision = newFieldsOf(operation, update.changes());
+                byte[] upsert = update.upsert();
+                yield decision instanceof Decision.NeedsMapping || upsert == null
+                        ? decision
+                        : newFieldsOf(operation, upsert);
+            }
+            case Operation.Delete _, Operation.Get _ -> null;
+        };
+    }
+
+    private Decision newFieldsOf(Operation operation, byte[] source) {
+        return decide(new Operation(operation.id(), null, Condition.NONE, new Operation.Index(source)), null);
+    }
+
+    /** After one operation is refused for overload so are the rest, or they would overtake the client's retry of it. */
+    void apply(long term, BooleanSupplier roomForMarker) throws IOException {
+        Outcome refusal = null;
+        for (int i = 0; i < prepared.length; i++) {
+            Operation operation = operations.get(i);
+            Decision decision = prepared[i];
+            prepared[i] = null;
+            Outcome outcome = refusal != null
+                    ? refusal
+                    : switch (decision != null ? decision : decide(operation)) {
+                        case Decision.Answer answer -> answer.outcome();
+                        case Decision.NeedsMapping _ ->
+                            refused("the mapping changed while the write was being applied");
+                        case Decision.Write write
+                        when write.source() == null && !roomForMarker.getAsBoolean() ->
+                            refused("this shard holds as many deletes of the last minute as it can");
+                        case Decision.Write write -> store(operation, write, term);
+                    };
+            if (outcome.isRefusal()) refusal = outcome;
+            outcomes.add(outcome);
+        }
+    }
+
+    List<Outcome> outcomes() {
+        return outcomes;
+    }
+
+    List<Document> written() {
+        return written;
+    }
+
+    static Outcome tooManyBytes() {
+        return refused(
+                "the documents that this request reads from one shard come to over " + MAX_DOCUMENT_BYTES + " bytes");
+    }
+
+    private static Outcome refused(String reason) {
+        return new Outcome.Failed(SluiceException.rejected(reason + ". This item was not applied; send it again"));
+    }
+
+    private Decision decide(Operation operation) throws IOException {
+        boolean withSource = operation.action() instanceof Operation.Update;
+        if (withSource && loadedBytes > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
+        Document current = latest.get(operation.id());
+        if (current == null) current = ledger.markers().find(operation.id());
+        if (current == null) current = documents.find(operation.id(), withSource);
+        if (withSource && current != null) loadedBytes += current.sourceBytes();
+        return decide(operation, current);
+    }
+
+    private Decision decide(Operation operation, @Nullable Document current) {
+        try {
+            return Decision.of(operation, current, schema);
+        } catch (RuntimeException e) {
+            LOG.error("a document could not be parsed", e);
+            return new Decision.Answer(new Outcome.Failed(SluiceException.mapping("failed to parse: " + e)));
+        }
+    }
+
+    private Outcome store(Operation operation, Decision.Write write, long term) throws IOException {
+        Revision revision = new Revision(write.version(), ledger.maxSeqNo() + 1 + written.size(), term);
+        Document document = new Document(operation.id(), revision, write.routing(), write.source());
+        try {
+            documents.store(
+                    document,
+                    write.fields(),
+                    write.result() == Outcome.Result.CREATED || write.result() == Outcome.Result.NOT_FOUND);
+        } catch (AlreadyClosedException e) {
+            throw new IOException(e);
+        } catch (RuntimeException e) {
+            return new Outcome.Failed(
+                    SluiceException.illegalArgument(Objects.requireNonNullElseGet(e.getMessage(), e::toString)));
+        }
+        latest.put(document.id(), document);
+        written.add(document);
+        boolean returnSource = operation.action() instanceof Operation.Update update && update.returnSource();
+        return new Outcome.Written(write.result(), revision, returnSource ? write.source() : null);
+    }
+}

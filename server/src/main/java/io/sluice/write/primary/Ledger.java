@@ -1,0 +1,83 @@
+package io.sluice.write.primary;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.shard.Snapshot;
+import io.sluice.write.Document;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a primary knows beside its documents, and hands to the next one as a snapshot's writer state. It changes only by
+ * log records and by expiry, so replay rebuilds it. Not thread-safe.
+ */
+final class Ledger {
+    private static final int FORMAT = 1;
+
+    private final DeleteMarkers markers = new DeleteMarkers();
+    private final Receipts receipts = new Receipts();
+    private long lastRecord;
+    private long maxSeqNo = -1;
+    private long mappingVersion;
+
+    Ledger(@Nullable Snapshot base, long nowMillis) {
+        if (base == null) return;
+        maxSeqNo = base.maxSeqNo();
+        mappingVersion = base.mappingVersion();
+        Decoder in = new Decoder(base.writerState());
+        in.requireFormat(FORMAT, "writer state");
+        lastRecord = in.number();
+        markers.readFrom(in, nowMillis);
+        receipts.readFrom(in, nowMillis);
+    }
+
+    byte[] writerState(long nowMillis) {
+        Encoder out = new Encoder().number(FORMAT).number(lastRecord);
+        markers.writeTo(out, nowMillis);
+        receipts.writeTo(out, nowMillis);
+        return out.toBytes();
+    }
+
+    void record(LogRecord record, long nowMillis) {
+        if (record.number() != lastRecord + 1) {
+            throw new CorruptDataException(
+                    "log record " + record.number() + " follows " + lastRecord + ": some are missing");
+        }
+        lastRecord = record.number();
+        usedMapping(record.mappingVersion());
+        receipts.add(record.stamp(), record.receipt(), nowMillis);
+        for (Document document : record.written()) {
+            markers.record(document, nowMillis);
+            maxSeqNo = document.revision().seqNo();
+        }
+    }
+
+    void usedMapping(long version) {
+        mappingVersion = Math.max(mappingVersion, version);
+    }
+
+    void expire(long nowMillis) {
+        markers.expire(nowMillis);
+        receipts.expire(nowMillis);
+    }
+
+    DeleteMarkers markers() {
+        return markers;
+    }
+
+    Receipts receipts() {
+        return receipts;
+    }
+
+    long lastRecord() {
+        return lastRecord;
+    }
+
+    long maxSeqNo() {
+        return maxSeqNo;
+    }
+
+    long mappingVersion() {
+        return mappingVersion;
+    }
+}

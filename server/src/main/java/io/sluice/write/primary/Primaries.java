@@ -1,0 +1,151 @@
+package io.sluice.write.primary;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.catalog.CatalogService;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.error.Failures;
+import io.sluice.id.ShardId;
+import io.sluice.index.LuceneStorage;
+import io.sluice.mapping.Schemas;
+import io.sluice.shard.Primary;
+import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.Snapshot;
+import io.sluice.transport.Transport;
+import io.sluice.write.message.Envelope;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** This node's primaries, and the door through which routers reach them. Thread-safe. */
+public final class Primaries implements AutoCloseable {
+    /** Short, since the other requests in the same call wait as long. The router just sends it again. */
+    private static final long MAX_PARK_MILLIS = 500;
+
+    private static final long EXPIRY_PERIOD_SECONDS = 5;
+
+    private final CatalogService catalog;
+    private final Schemas schemas;
+    private final ClusterView cluster;
+    private final PrimaryMemory memory = new PrimaryMemory(Runtime.getRuntime().maxMemory());
+    private final WriteCapacity capacity = new WriteCapacity(
+            Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("write-expiry").daemon().factory());
+    private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
+    private final Set<Parked> parked = ConcurrentHashMap.newKeySet();
+
+    private record Parked(ShardId shard, CompletableFuture<Boolean> woken) {}
+
+    public Primaries(CatalogService catalog, Schemas schemas, ClusterView cluster, Transport transport) {
+        this.catalog = catalog;
+        this.schemas = schemas;
+        this.cluster = cluster;
+        transport.register(Envelope.ACTION, (_, request) -> handleCall(request));
+        catalog.onChange(next -> capacity.forget(uuid -> next.byUuid(uuid) == null));
+        cluster.onChange(_ -> wakeParked());
+        var _ = timer.scheduleWithFixedDelay(
+                () -> active.values().forEach(ShardQueue::expire),
+                EXPIRY_PERIOD_SECONDS,
+                EXPIRY_PERIOD_SECONDS,
+                TimeUnit.SECONDS);
+    }
+
+    /** Opens a primary and replays the log into it, as {@link ShardHost#promote} describes. It blocks. */
+    public Primary promote(
+            ShardId shard,
+            LuceneStorage storage,
+            long term,
+            @Nullable Snapshot base,
+            List<byte[]> records,
+            PrimaryLink link)
+            throws IOException {
+        Mappings mappings = new Mappings(catalog, schemas, shard.indexUuid());
+        PrimaryShard.Host host = new PrimaryShard.Host(
+                mappings,
+                memory,
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+                primary -> startedOrStopped(shard, primary, mappings));
+        return PrimaryShard.open(term, storage, base, records, link, host);
+    }
+
+    /** The mapping version that it takes to replay these records. A shard's versions never fall, so the last one tells. */
+    public static long mappingVersion(List<byte[]> records) {
+        return records.isEmpty() ? 0 : LogRecord.parse(records.getLast()).mappingVersion();
+    }
+
+    private void startedOrStopped(ShardId shard, PrimaryShard primary, Mappings mappings) {
+        active.compute(shard, (_, queue) -> {
+            if (primary.isActive()) return new ShardQueue(primary, mappings, capacity.pools(shard.indexUuid()));
+            return queue != null && queue.serves(primary) ? null : queue;
+        });
+        if (!parked.isEmpty() && !timer.isShutdown()) timer.execute(this::wakeParked);
+    }
+
+    private CompletableFuture<byte[]> handleCall(byte[] request) {
+        List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
+        for (Envelope envelope : new Decoder(request).list(Envelope::readFrom))
+            replies.add(capacity.admit(envelope, () -> handle(envelope)));
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> new Encoder()
+                        .list(replies, (reply, out) -> reply.join().writeTo(out))
+                        .toBytes());
+    }
+
+    private CompletableFuture<ShardReply> handle(Envelope envelope) {
+        long arrivedNanos = System.nanoTime();
+        return park(envelope)
+                .thenCompose(_ -> {
+                    ShardQueue queue = active.get(envelope.shard());
+                    long parkedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
+                    return queue == null
+                            ? CompletableFuture.completedFuture(new ShardReply.NotHere())
+                            : queue.handle(envelope.afterWaiting(parkedMillis));
+                })
+                .exceptionally(failure ->
+                        new ShardReply.Unknown(Failures.unwrap(failure).toString()));
+    }
+
+    /** Holds a request for a shard that this node is taking over, so that it is applied the moment that it starts. */
+    private CompletableFuture<Boolean> park(Envelope envelope) {
+        ShardId shard = envelope.shard();
+        if (envelope.request() instanceof ShardRequest.Stats || !isTakingOver(shard))
+            return CompletableFuture.completedFuture(true);
+        CompletableFuture<Boolean> woken = new CompletableFuture<>();
+        Parked entry = new Parked(shard, woken);
+        parked.add(entry);
+        if (!isTakingOver(shard)) woken.complete(true);
+        return woken.completeOnTimeout(false, MAX_PARK_MILLIS, TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> parked.remove(entry));
+    }
+
+    private void wakeParked() {
+        for (Parked entry : parked) {
+            if (!isTakingOver(entry.shard())) entry.woken().complete(true);
+        }
+    }
+
+    private boolean isTakingOver(ShardId shard) {
+        if (active.containsKey(shard)) return false;
+        Layout.Assignment assignment = cluster.layout().shards().get(shard);
+        return assignment != null && cluster.localNode().equals(assignment.primary());
+    }
+
+    /** Stops the threads. Replication closes the primaries themselves. */
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        capacity.close();
+    }
+}

@@ -1,0 +1,313 @@
+package io.sluice.write.primary;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.index.LuceneStorage;
+import io.sluice.index.ShardView;
+import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.Primary;
+import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.Snapshot;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.ShardStats;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.Stamp;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's primary for one term: it applies batches, logs their results, and captures snapshots between them.
+ *
+ * <p>{@link #write}, {@link #read} and {@link #expire} run one at a time, in the turns of a {@link ShardQueue}. Only they
+ * change the documents and the ledger, so they read both without the lock, and take it just to keep a change apart from
+ * {@link #capture} and {@link #stop}. No answer leaves before the log proves that this was still the primary.
+ */
+final class PrimaryShard implements Primary {
+    private static final long SEAL_CHECK_MILLIS = 2_000;
+
+    private final long term;
+    private final LuceneStorage storage;
+    private final ShardWriter writer;
+    private final PrimaryLink link;
+    private final Host host;
+    private final ShardDocuments documents;
+    private final Ledger ledger;
+    private final ShardCounts counts = new ShardCounts();
+
+    /** Fair, so that a shard which applies one batch after another cannot keep a capture waiting. */
+    private final ReentrantLock lock = new ReentrantLock(true);
+
+    private volatile State state = State.PROMOTED;
+    private volatile boolean dirty = true;
+    private volatile long maxSeqNo;
+    /** Part of a batch is in the index and not in the log. */
+    private boolean torn;
+
+    private enum State {
+        PROMOTED,
+        ACTIVE,
+        STOPPED
+    }
+
+    /** What a primary has from its node. The listener hears of its start and its stop. */
+    record Host(Mappings mappings, PrimaryMemory memory, LongSupplier clockMillis, Consumer<PrimaryShard> listener) {}
+
+    /** What came of a turn at a batch of writes. */
+    sealed interface Turn {
+        record Answered(CompletableFuture<ShardReply> reply) implements Turn {}
+
+        /** Nothing was applied. It needs these additions to the mapping first, or with none just a newer catalog. */
+        record NeedsMapping(Map<Integer, ObjectNode> additions) implements Turn {}
+    }
+
+    private PrimaryShard(
+            long term, LuceneStorage storage, ShardWriter writer, Ledger ledger, PrimaryLink link, Host host) {
+        this.term = term;
+        this.storage = storage;
+        this.writer = writer;
+        this.link = link;
+        this.host = host;
+        this.documents = new ShardDocuments(writer);
+        this.ledger = ledger;
+    }
+
+    static PrimaryShard open(
+            long term,
+            LuceneStorage storage,
+            @Nullable Snapshot base,
+            List<byte[]> records,
+            PrimaryLink link,
+            Host host)
+            throws IOException {
+        Mappings mappings = host.mappings();
+        Ledger ledger = new Ledger(base, host.clockMillis().getAsLong());
+        ledger.usedMapping(mappings.require(ledger.mappingVersion()).version());
+        ShardWriter writer =
+                storage.openWriter(term, base, mappings.schemas().indexAnalyzer(mappings.indexUuid()), link);
+        PrimaryShard primary = new PrimaryShard(term, storage, writer, ledger, link, host);
+        try {
+            host.memory().add(primary.documents, ledger.markers());
+            Replay.run(records, mappings, primary.documents, ledger, host.memory(), primary.now());
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(primary::close);
+            throw e;
+        }
+        primary.maxSeqNo = ledger.maxSeqNo();
+        return primary;
+    }
+
+    boolean isActive() {
+        return state == State.ACTIVE;
+    }
+
+    Turn write(ShardRequest.Writes request, boolean inDoubt, Map<Integer, SluiceException> failed) throws IOException {
+        if (!isActive()) return answered(new ShardReply.NotHere());
+        List<Outcome> earlier = ledger.receipts().find(request.stamp());
+        if (earlier != null)
+            return new Turn.Answered(
+                    after(link.confirm(), Reads.withSources(request.operations(), earlier, documents)));
+        if (ledger.receipts().isFinished(request.stamp())) {
+            return answered(new ShardReply.Unknown("the batch came after its receipt was dropped"));
+        }
+        try {
+            link.admit();
+        } catch (SluiceException stalled) {
+            return new Turn.Answered(refuseUnlessDeposed(stalled));
+        }
+        Mappings.Versioned mapping =
+                host.mappings().atLeast(Math.max(request.mappingVersion(), ledger.mappingVersion()));
+        if (mapping == null) return new Turn.NeedsMapping(Map.of());
+        Batch batch = new Batch(request.operations(), failed, mapping.schema(), documents, ledger);
+        Map<Integer, ObjectNode> additions = batch.prepare();
+        if (!additions.isEmpty()) return new Turn.NeedsMapping(additions);
+        lock.lock();
+        try {
+            if (!isActive()) return answered(new ShardReply.NotHere());
+            return new Turn.Answered(
+                    after(apply(batch, request.stamp(), inDoubt, mapping.version()), batch.outcomes()));
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** A primary that wakes from a pause looks stalled too. If it has a successor, the write should go there instead. */
+    private CompletableFuture<ShardReply> refuseUnlessDeposed(SluiceException stalled) {
+        return link.confirm()
+                .thenApply(_ -> true)
+                .completeOnTimeout(true, SEAL_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+                .handle((_, deposed) ->
+                        deposed == null ? new ShardReply.Refused(stalled.reason()) : new ShardReply.NotHere());
+    }
+
+    private CompletableFuture<Void> apply(Batch batch, Stamp stamp, boolean inDoubt, long mappingVersion)
+            throws IOException {
+        try {
+            batch.apply(term, () -> host.memory().hasRoomForMarker(ledger.markers()));
+            counts.add(batch.outcomes());
+            // An earlier attempt still on its way must find a receipt, or a "conflict" could be applied after all.
+            if (batch.written().isEmpty() && !inDoubt) return link.confirm();
+            LogRecord record = new LogRecord(
+                    ledger.lastRecord() + 1,
+                    mappingVersion,
+                    stamp,
+                    Receipts.receipt(batch.outcomes()),
+                    batch.written());
+            ledger.record(record, now());
+            dirty = true;
+            CompletableFuture<Void> stored = link.append(record.toBytes());
+            maxSeqNo = ledger.maxSeqNo();
+            return stored;
+        } catch (IOException | RuntimeException | Error e) {
+            torn = true;
+            stop();
+            link.fail(e);
+            throw new IOException("the primary failed while it applied a batch: " + e, e);
+        }
+    }
+
+    CompletableFuture<ShardReply> read(List<Operation> operations) throws IOException {
+        if (!isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        List<Outcome> outcomes;
+        try (ShardView published = storage.acquire()) {
+            outcomes = Reads.get(operations, documents, published);
+        }
+        if (outcomes == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        counts.addGets(operations.size());
+        return after(link.confirm(), outcomes);
+    }
+
+    /** Blocks while it searches. The reply's sequence number is that of the checkpoint that it searched. */
+    CompletableFuture<ShardReply> find(ShardRequest.Find find) throws IOException {
+        Mappings.Versioned mapping = host.mappings().require(find.mappingVersion());
+        try (ShardView published = storage.acquire()) {
+            if (published == null || !isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+            ShardReply found =
+                    new ShardReply.Done(Reads.find(find.matches(), published, mapping.schema()), published.maxSeqNo());
+            return link.confirm().thenApply(_ -> found);
+        }
+    }
+
+    /** Flushes what takes too much memory. It comes after a turn's answer is on its way, and before the next turn. */
+    void relieveMemory() {
+        host.memory().relieve(documents);
+    }
+
+    void expire() {
+        lock.lock();
+        try {
+            ledger.expire(now());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    CompletableFuture<ShardReply> awaitVisible(long seqNo, boolean publishNow) {
+        // A primary that was deposed without knowing it may lack the write.
+        if (!isActive() || seqNo > maxSeqNo) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        return after(link.awaitVisible(seqNo, publishNow), List.of());
+    }
+
+    /** Without the confirmation, a deposed primary with nothing new would answer for its successor's writes. */
+    CompletableFuture<ShardReply> refresh() {
+        if (!isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        return after(CompletableFuture.allOf(link.confirm(), link.awaitVisible(maxSeqNo, true)), List.of());
+    }
+
+    /** Blocks until the merge is done. */
+    CompletableFuture<ShardReply> merge(ShardRequest.Merge merge) throws IOException {
+        if (isActive() && merge.onlyDeletes()) writer.expungeDeletes();
+        else if (isActive() && merge.maxSegments() > 0) writer.forceMerge(merge.maxSegments());
+        return refresh();
+    }
+
+    ShardStats stats(int forcedMerges) {
+        try (ShardView published = storage.acquire()) {
+            return counts.stats(
+                    published, Math.max(forcedMerges, writer.mergeStats().current()));
+        }
+    }
+
+    private CompletableFuture<ShardReply> after(CompletableFuture<Void> proof, List<Outcome> outcomes) {
+        ShardReply done = new ShardReply.Done(outcomes, maxSeqNo);
+        // Whatever the link's failure is, a batch may be in the log by now.
+        return proof.handle((_, failure) -> failure == null
+                ? done
+                : new ShardReply.Unknown(String.valueOf(Failures.unwrap(failure).getMessage())));
+    }
+
+    private static Turn answered(ShardReply reply) {
+        return new Turn.Answered(CompletableFuture.completedFuture(reply));
+    }
+
+    private long now() {
+        return host.clockMillis().getAsLong();
+    }
+
+    @Override
+    public void start() {
+        synchronized (this) {
+            if (state != State.PROMOTED) return;
+            state = State.ACTIVE;
+        }
+        host.listener().accept(this);
+    }
+
+    @Override
+    public boolean changed() {
+        return dirty || writer.changedByMerges();
+    }
+
+    /** Writes wait only until the capture's content is settled, and go on while it is flushed. */
+    @Override
+    public Capture capture() throws IOException {
+        lock.lock();
+        try {
+            if (torn) throw new IOException("the index holds part of a batch that is not in the log");
+            dirty = false;
+            byte[] writerState = ledger.writerState(now());
+            long lastSeqNo = ledger.maxSeqNo();
+            long mappingVersion = ledger.mappingVersion();
+            ShardWriter.Capture files = documents.capture(this::unlockIfHeld);
+            return new Capture(
+                    new Snapshot(files.files(), files.readerState(), writerState, lastSeqNo, mappingVersion),
+                    files.release());
+        } finally {
+            unlockIfHeld();
+        }
+    }
+
+    private void unlockIfHeld() {
+        if (lock.isHeldByCurrentThread()) lock.unlock();
+    }
+
+    @Override
+    public void stop() {
+        lock.lock();
+        try {
+            synchronized (this) {
+                state = State.STOPPED;
+            }
+        } finally {
+            lock.unlock();
+        }
+        host.listener().accept(this);
+    }
+
+    @Override
+    public void close() throws IOException {
+        stop();
+        host.memory().remove(documents);
+        writer.close();
+    }
+}

@@ -1,0 +1,115 @@
+package io.sluice.write.primary;
+
+import io.sluice.error.SluiceException;
+import io.sluice.index.ShardView;
+import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.StoredDocuments;
+import io.sluice.mapping.Schema;
+import io.sluice.query.QueryCompiler;
+import io.sluice.write.Document;
+import io.sluice.write.Matches;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
+
+/** What a primary answers from its documents without changing them. */
+final class Reads {
+    private Reads() {}
+
+    /** Null if a get needs the published checkpoint, and there is none. */
+    static @Nullable List<Outcome> get(
+            List<Operation> operations, ShardDocuments documents, @Nullable ShardView published) throws IOException {
+        List<Outcome> outcomes = new ArrayList<>(operations.size());
+        long bytes = 0;
+        for (Operation operation : operations) {
+            if (bytes > Batch.MAX_DOCUMENT_BYTES) {
+                outcomes.add(Batch.tooManyBytes());
+                continue;
+            }
+            Document found;
+            if (operation.action() instanceof Operation.Get get && get.realtime())
+                found = documents.find(operation.id(), true);
+            else if (published != null) found = findPublished(published, operation.id());
+            else return null;
+            bytes += found == null ? 0 : found.sourceBytes();
+            outcomes.add(found == null ? new Outcome.Missing() : new Outcome.Found(found));
+        }
+        return outcomes;
+    }
+
+    private static @Nullable Document findPublished(ShardView view, String id) throws IOException {
+        ScoreDoc[] hits = searcherOf(view).search(new TermQuery(new Term(MetadataFields.ID, id)), 1).scoreDocs;
+        return hits.length == 0
+                ? null
+                : ShardDocuments.from(new StoredDocuments(view.reader()).read(hits[0].doc, true));
+    }
+
+    /** A receipt holds no sources, so a repeated update gets its source only while the document is unchanged. */
+    static List<Outcome> withSources(List<Operation> operations, List<Outcome> receipt, ShardDocuments documents)
+            throws IOException {
+        List<Outcome> outcomes = new ArrayList<>(receipt);
+        for (int i = 0; i < outcomes.size(); i++) {
+            if (operations.get(i).action() instanceof Operation.Update update
+                    && update.returnSource()
+                    && outcomes.get(i) instanceof Outcome.Written written) {
+                Document current = documents.find(operations.get(i).id(), true);
+                if (current != null && current.revision().equals(written.revision())) {
+                    outcomes.set(i, new Outcome.Written(written.result(), written.revision(), current.source()));
+                }
+            }
+        }
+        return outcomes;
+    }
+
+    /** A page of matches without their sources, or one failure if the query cannot run. */
+    static List<Outcome> find(Matches matches, ShardView view, Schema schema) throws IOException {
+        ScoreDoc[] hits;
+        try {
+            Query page = new BooleanQuery.Builder()
+                    .add(
+                            QueryCompiler.compile(schema, matches.query(), matches.nowMillis())
+                                    .query(),
+                            Occur.FILTER)
+                    .add(
+                            NumericDocValuesField.newSlowRangeQuery(
+                                    MetadataFields.SEQ_NO, matches.afterSeqNo() + 1, matches.throughSeqNo()),
+                            Occur.FILTER)
+                    .build();
+            hits = searcherOf(view)
+                    .search(page, matches.size(), new Sort(new SortField(MetadataFields.SEQ_NO, SortField.Type.LONG)))
+                    .scoreDocs;
+        } catch (SluiceException e) {
+            return List.of(new Outcome.Failed(e));
+        } catch (IndexSearcher.TooManyClauses e) {
+            return List.of(new Outcome.Failed(
+                    SluiceException.illegalArgument("the query has too many clauses: " + e.getMessage())));
+        } catch (IllegalArgumentException e) {
+            // Lucene checks some things, such as boosts, only as it rewrites a query.
+            return List.of(
+                    new Outcome.Failed(SluiceException.illegalArgument("failed to create query: " + e.getMessage())));
+        }
+        StoredDocuments stored = new StoredDocuments(view.reader());
+        List<Outcome> found = new ArrayList<>(hits.length);
+        for (ScoreDoc hit : hits) found.add(new Outcome.Found(ShardDocuments.from(stored.read(hit.doc, false))));
+        return found;
+    }
+
+    private static IndexSearcher searcherOf(ShardView view) {
+        IndexSearcher searcher = new IndexSearcher(view.reader());
+        searcher.setQueryCache(null);
+        return searcher;
+    }
+}

@@ -1,0 +1,150 @@
+package io.sluice.write.route;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.catalog.CatalogService;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.id.ShardId;
+import io.sluice.transport.Transport;
+import io.sluice.write.message.Envelope;
+import io.sluice.write.message.ShardReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings requests to their shards' primaries, one call for each node, and holds them through a failover or a move.
+ * Thread-safe.
+ *
+ * <p>Only the reply to a request's latest attempt counts. An earlier one could say "conflict" while the latest is being
+ * applied by the next primary.
+ */
+final class Courier implements AutoCloseable {
+    private static final long MAX_CALL_BYTES = 8 << 20;
+    private static final long FIRST_PAUSE_MILLIS = 10;
+    private static final long MAX_PAUSE_MILLIS = 100;
+
+    private final CatalogService catalog;
+    private final ClusterView cluster;
+    private final Transport transport;
+    /** By request. A call is answered as a whole, so one that mixed requests would make a write wait for a merge. */
+    private final Set<List<Delivery>> open = ConcurrentHashMap.newKeySet();
+
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("write-retry").daemon().factory());
+
+    Courier(CatalogService catalog, ClusterView cluster, Transport transport) {
+        this.catalog = catalog;
+        this.cluster = cluster;
+        this.transport = transport;
+        timer.setRemoveOnCancelPolicy(true);
+        cluster.onChange(_ -> {
+            if (!open.isEmpty() && !timer.isShutdown())
+                timer.execute(() -> open.forEach(request -> send(request, false)));
+        });
+    }
+
+    void deliver(List<Delivery> deliveries) {
+        List<Delivery> request = List.copyOf(deliveries);
+        open.add(request);
+        var _ = Delivery.all(request).whenComplete((_, _) -> open.remove(request));
+        send(request, true);
+    }
+
+    /** Sends those that should be with another node than they are, and with {@code due} also those that are pausing. */
+    private void send(List<Delivery> deliveries, boolean due) {
+        Map<String, Call> calls = new LinkedHashMap<>();
+        for (Delivery delivery : deliveries) {
+            Delivery.Attempt attempt = delivery.next(() -> primaryOf(delivery.shard()), due);
+            if (attempt == null) continue;
+            String node = attempt.node();
+            if (node == null) {
+                settle(attempt, new ShardReply.NotHere());
+                continue;
+            }
+            Call call = calls.computeIfAbsent(node, Call::new);
+            call.add(attempt);
+            if (call.costBytes >= MAX_CALL_BYTES)
+                Objects.requireNonNull(calls.remove(node)).start();
+        }
+        calls.values().forEach(Call::start);
+    }
+
+    private @Nullable String primaryOf(ShardId shard) {
+        Layout.Assignment assignment = cluster.layout().shards().get(shard);
+        return assignment == null ? null : assignment.primary();
+    }
+
+    private void settle(Delivery.Attempt attempt, ShardReply reply) {
+        Delivery delivery = attempt.delivery();
+        if (!delivery.settle(attempt, reply)) return;
+        if (catalog.current().byUuid(delivery.shard().indexUuid()) == null) {
+            delivery.onIndexDeleted();
+        } else {
+            long pause = Math.min(MAX_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << Math.min(attempt.number(), 8));
+            later(delivery, pause);
+        }
+    }
+
+    private void later(Delivery delivery, long pauseMillis) {
+        try {
+            ScheduledFuture<?> _ =
+                    timer.schedule(() -> send(List.of(delivery), true), pauseMillis, TimeUnit.MILLISECONDS);
+        } catch (RejectedExecutionException e) {
+            delivery.giveUp();
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        open.forEach(request -> request.forEach(Delivery::giveUp));
+    }
+
+    private final class Call {
+        private final String node;
+        private final List<Delivery.Attempt> attempts = new ArrayList<>();
+        private long costBytes;
+        private long timeoutMillis = 1;
+
+        Call(String node) {
+            this.node = node;
+        }
+
+        void add(Delivery.Attempt attempt) {
+            attempts.add(attempt);
+            costBytes += attempt.envelope().request().costBytes();
+            timeoutMillis = Math.max(timeoutMillis, attempt.delivery().remainingMillis());
+        }
+
+        void start() {
+            byte[] request = new Encoder()
+                    .list(attempts, (attempt, out) -> attempt.envelope().writeTo(out))
+                    .toBytes();
+            CompletableFuture<byte[]> call =
+                    transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));
+            var _ = call.thenApply(bytes -> new Decoder(bytes).list(ShardReply::readFrom))
+                    .whenComplete((replies, failure) -> {
+                        for (int i = 0; i < attempts.size(); i++) {
+                            settle(attempts.get(i), failure == null ? replies.get(i) : ShardReply.of(failure));
+                        }
+                    });
+            // A paused node never answers, so let go of the call once its requests were answered elsewhere.
+            var _ = Delivery.all(
+                            attempts.stream().map(Delivery.Attempt::delivery).toList())
+                    .whenComplete((_, _) -> call.cancel(false));
+        }
+    }
+}

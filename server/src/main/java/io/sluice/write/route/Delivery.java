@@ -1,0 +1,166 @@
+package io.sluice.write.route;
+
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.write.message.Envelope;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One request on its way to a primary, through as many attempts as it takes. Thread-safe. */
+final class Delivery {
+    private final String index;
+    private final ShardId shard;
+    private final ShardRequest request;
+    private final Patience patience;
+    private final long createdNanos = System.nanoTime();
+    private final CompletableFuture<ShardReply> reply = new CompletableFuture<>();
+
+    private @Nullable Attempt latest;
+    private boolean awaitingReply;
+    private boolean inDoubt;
+    private boolean finished;
+    private String lastProblem = "it has no active primary";
+
+    /**
+     * How long to go on, counted from {@code startNanos}.
+     *
+     * @param hold for a primary to appear, while it is certain that nothing was applied
+     * @param limit for anything
+     */
+    record Patience(long startNanos, Duration hold, Duration limit) {
+        static Patience from(Duration hold, Duration limit) {
+            return new Patience(
+                    System.nanoTime(), hold.isNegative() || hold.compareTo(limit) > 0 ? limit : hold, limit);
+        }
+
+        long remainingMillis(Duration total) {
+            return total.toMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        }
+    }
+
+    /** The node is null if the layout names no primary. */
+    record Attempt(Delivery delivery, int number, @Nullable String node, Envelope envelope) {}
+
+    Delivery(String index, ShardId shard, ShardRequest request, Patience patience) {
+        this.index = index;
+        this.shard = shard;
+        this.request = request;
+        this.patience = patience;
+    }
+
+    ShardId shard() {
+        return shard;
+    }
+
+    /** Completes with {@code Done} or {@code Counted}, or fails with what to tell the client. */
+    CompletableFuture<ShardReply> reply() {
+        return reply;
+    }
+
+    long remainingMillis() {
+        return patience.remainingMillis(patience.limit());
+    }
+
+    /**
+     * Starts an attempt if the primary has changed since the last one, or if it is {@code due} and none is under way.
+     * The primary is looked up under the lock, so that of two racing callers the later one sees the newer layout.
+     */
+    @Nullable
+    Attempt next(Supplier<@Nullable String> primary, boolean due) {
+        synchronized (this) {
+            if (finished) return null;
+            String node = primary.get();
+            boolean moved = latest != null && !Objects.equals(node, latest.node());
+            if (!moved && (awaitingReply || !due)) return null;
+            if (awaitingReply && latest != null && latest.node() != null) {
+                inDoubt = true;
+                lastProblem = "node [" + latest.node() + "] lost it before it answered";
+            }
+            if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
+                awaitingReply = true;
+                long waitedMillis =
+                        latest == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - createdNanos);
+                latest = new Attempt(
+                        this,
+                        latest == null ? 0 : latest.number() + 1,
+                        node,
+                        new Envelope(shard, inDoubt, waitedMillis, request));
+                return latest;
+            }
+        }
+        giveUp();
+        return null;
+    }
+
+    /** Takes an attempt's reply, and says whether to try again. */
+    boolean settle(Attempt attempt, ShardReply answer) {
+        synchronized (this) {
+            if (finished || latest == null || attempt.number() != latest.number()) return false;
+            awaitingReply = false;
+            switch (answer) {
+                case ShardReply.Done _, ShardReply.Counted _ -> finished = true;
+                case ShardReply.NotHere _ -> {}
+                case ShardReply.Refused refused -> {
+                    // A 429 tells the client that nothing was applied, which an earlier attempt may have made untrue.
+                    finished = request instanceof ShardRequest.Reads
+                            || (request instanceof ShardRequest.Writes && !inDoubt);
+                    lastProblem = refused.reason();
+                }
+                case ShardReply.Unknown unknown -> {
+                    inDoubt = true;
+                    lastProblem = unknown.reason();
+                }
+            }
+            if (!finished) return true;
+        }
+        if (answer instanceof ShardReply.Refused refused)
+            reply.completeExceptionally(SluiceException.rejected(refused.reason()));
+        else reply.complete(answer);
+        return false;
+    }
+
+    /** A 404 tells the client that nothing was applied, so a write that may have been gets a 503. */
+    void onIndexDeleted() {
+        SluiceException failure;
+        synchronized (this) {
+            if (finished) return;
+            finished = true;
+            failure = request instanceof ShardRequest.Writes && (inDoubt || awaitingReply)
+                    ? unavailable("[" + index + "] was deleted, and the write may have been saved before that")
+                    : SluiceException.indexNotFound(index);
+        }
+        reply.completeExceptionally(failure);
+    }
+
+    void giveUp() {
+        String reason;
+        synchronized (this) {
+            if (finished) return;
+            finished = true;
+            reason = "[" + index + "][" + shard.number() + "] gave no answer in "
+                    + -patience.remainingMillis(Duration.ZERO) + " ms";
+            if (request instanceof ShardRequest.Writes) {
+                reason += inDoubt || awaitingReply
+                        ? ", and the write may have been saved"
+                        : ", and the write was not saved";
+            }
+            reason += ". The last problem: " + lastProblem;
+        }
+        reply.completeExceptionally(unavailable(reason));
+    }
+
+    static CompletableFuture<Void> all(List<Delivery> deliveries) {
+        return CompletableFuture.allOf(deliveries.stream().map(Delivery::reply).toArray(CompletableFuture[]::new));
+    }
+
+    static SluiceException unavailable(String reason) {
+        return new SluiceException(503, "unavailable_shards_exception", reason);
+    }
+}

@@ -1,0 +1,280 @@
+package io.sluice.write.route;
+
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.cluster.ClusterView;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.id.Token;
+import io.sluice.transport.Transport;
+import io.sluice.write.InFlight;
+import io.sluice.write.Matches;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.Routing;
+import io.sluice.write.ShardStats;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.Stamp;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Takes document requests on any node and has the primaries carry them out. Thread-safe, and no call blocks. */
+public final class WriteRouter implements AutoCloseable {
+    /** The longest that a request is held for a primary. A primary's receipts must outlast it. */
+    public static final Duration MAX_WAIT = Duration.ofSeconds(30);
+
+    private static final Duration MAX_MERGE_WAIT = Duration.ofDays(1);
+    private static final Duration MAX_STATS_WAIT = Duration.ofSeconds(3);
+
+    /** Waiting for a refresh that is further off than this brings it forward. */
+    private static final long MAX_REFRESH_WAIT_MILLIS = 10_000;
+
+    /** A shard cannot flush while it applies a batch, so a larger share of a request goes as several, in turn. */
+    private static final long MAX_BATCH_BYTES = 3 << 20;
+
+    private final Courier courier;
+    private final LongAdder rejected = new LongAdder();
+    private final Stamps stamps = new Stamps(new SecureRandom().nextLong());
+    private final InFlight inFlight = new InFlight(Runtime.getRuntime().maxMemory() / 8);
+
+    /** When to answer a write. */
+    public enum Refresh {
+        NO,
+        WAIT_FOR,
+        NOW
+    }
+
+    /** An operation and its index. */
+    public record Item(IndexMetadata index, ShardId shard, Operation operation) {
+        public static Item of(IndexMetadata index, Operation operation) {
+            String key = Objects.requireNonNullElse(operation.routing(), operation.id());
+            return new Item(index, index.shard(Routing.shardOf(index, key)), operation);
+        }
+    }
+
+    /** One outcome for each item, in order, and a token that covers all that they wrote or read. */
+    public record Results(List<Outcome> outcomes, Token token) {}
+
+    public WriteRouter(CatalogService catalog, ClusterView cluster, Transport transport) {
+        courier = new Courier(catalog, cluster, transport);
+        catalog.onChange(next -> stamps.forget(shard -> next.byUuid(shard.indexUuid()) == null));
+    }
+
+    /**
+     * Carries out items that all write or all read. Those of one shard are applied in order. It fails, with a 429, only
+     * if none was sent. Cancelling the future does not stop them.
+     *
+     * @param hold how long to wait for a shard that has no primary, up to {@link #MAX_WAIT}
+     */
+    public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold) {
+        long cost =
+                items.stream().mapToLong(item -> item.operation().costBytes()).sum();
+        if (!inFlight.tryAcquire(cost)) {
+            rejected.add(items.size());
+            return CompletableFuture.failedFuture(SluiceException.rejected(inFlight.refusal("this node")));
+        }
+        Outcome[] outcomes = new Outcome[items.size()];
+        Map<ShardId, Share> shares = new LinkedHashMap<>();
+        for (int i = 0; i < items.size(); i++) {
+            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(items, outcomes, hold))
+                    .positions
+                    .add(i);
+        }
+        List<Delivery> first = new ArrayList<>(shares.size());
+        Delivery.Patience patience = Delivery.Patience.from(hold, MAX_WAIT);
+        CompletableFuture<?>[] done = shares.values().stream()
+                .map(share -> share.send(patience, first::add).thenCompose(_ -> share.awaitVisible(refresh)))
+                .toArray(CompletableFuture[]::new);
+        courier.deliver(first);
+        return CompletableFuture.allOf(done)
+                .whenComplete((_, _) -> inFlight.release(cost))
+                .thenApply(_ -> {
+                    SortedMap<ShardId, Long> seqNos = new TreeMap<>();
+                    shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo));
+                    for (Outcome outcome : outcomes) {
+                        if (outcome.isRefusal()) rejected.increment();
+                    }
+                    return new Results(Arrays.asList(outcomes), new Token(seqNos));
+                });
+    }
+
+    /** How many items this node has answered with a 429. */
+    public long rejectedItems() {
+        return rejected.sum();
+    }
+
+    /** Completes once every copy that may serve has every write that was acknowledged before the call. */
+    public CompletableFuture<Void> refresh(List<IndexMetadata> indices) {
+        return Delivery.all(ask(shardsOf(indices), new ShardRequest.Refresh(), MAX_WAIT));
+    }
+
+    /** As {@link #refresh}, for just the items' shards. */
+    public CompletableFuture<Void> refreshShardsOf(List<Item> items) {
+        Map<ShardId, String> names = new LinkedHashMap<>();
+        items.forEach(item -> names.put(item.shard(), item.index().name()));
+        return Delivery.all(ask(names, new ShardRequest.Refresh(), MAX_WAIT));
+    }
+
+    /**
+     * Completes once every copy that may serve has the merged segments.
+     *
+     * @param maxSegments 0 to merge no more than the merge policy would
+     */
+    public CompletableFuture<Void> forceMerge(List<IndexMetadata> indices, int maxSegments, boolean onlyDeletes) {
+        return Delivery.all(ask(shardsOf(indices), new ShardRequest.Merge(maxSegments, onlyDeletes), MAX_MERGE_WAIT));
+    }
+
+    /** The outcomes are the documents, or one failure. The token names the checkpoint that was searched. */
+    public CompletableFuture<Results> find(IndexMetadata index, ShardId shard, Matches matches) {
+        return ask(Map.of(shard, index.name()), new ShardRequest.Find(index.mappingVersion(), matches), MAX_WAIT)
+                .getFirst()
+                .reply()
+                .thenApply(ShardReply.Done.class::cast)
+                .thenApply(done -> new Results(done.outcomes(), Token.of(Map.of(shard, done.maxSeqNo()))));
+    }
+
+    /** The primaries' figures. A shard whose primary does not answer at once is left out. */
+    public CompletableFuture<Map<ShardId, ShardStats>> stats(List<IndexMetadata> indices) {
+        Delivery.Patience patience = Delivery.Patience.from(Duration.ZERO, MAX_STATS_WAIT);
+        List<Delivery> deliveries = ask(shardsOf(indices), new ShardRequest.Stats(), patience);
+        return Delivery.all(deliveries).handle((_, _) -> {
+            Map<ShardId, ShardStats> stats = new TreeMap<>();
+            for (Delivery delivery : deliveries) {
+                if (!delivery.reply().isCompletedExceptionally()
+                        && delivery.reply().join() instanceof ShardReply.Counted counted) {
+                    stats.put(delivery.shard(), counted.stats());
+                }
+            }
+            return stats;
+        });
+    }
+
+    /** Every shard of the indices, with the name of its index. */
+    private static Map<ShardId, String> shardsOf(List<IndexMetadata> indices) {
+        Map<ShardId, String> names = new LinkedHashMap<>();
+        for (IndexMetadata index : indices) index.shardIds().forEach(shard -> names.put(shard, index.name()));
+        return names;
+    }
+
+    @Override
+    public void close() {
+        courier.close();
+    }
+
+    private List<Delivery> ask(Map<ShardId, String> indexNames, ShardRequest request, Duration limit) {
+        return ask(indexNames, request, Delivery.Patience.from(MAX_WAIT, limit));
+    }
+
+    private List<Delivery> ask(Map<ShardId, String> indexNames, ShardRequest request, Delivery.Patience patience) {
+        long cost = indexNames.size() * request.costBytes();
+        List<Delivery> deliveries = new ArrayList<>();
+        indexNames.forEach((shard, name) -> deliveries.add(new Delivery(name, shard, request, patience)));
+        if (inFlight.tryAcquire(cost)) {
+            var _ = Delivery.all(deliveries).whenComplete((_, _) -> inFlight.release(cost));
+            courier.deliver(deliveries);
+        } else {
+            SluiceException refusal = SluiceException.rejected(inFlight.refusal("this node"));
+            deliveries.forEach(delivery -> delivery.reply().completeExceptionally(refusal));
+        }
+        return deliveries;
+    }
+
+    /** One shard's part of a request. Its steps follow one another, so it needs no lock. */
+    private final class Share {
+        private final List<Item> items;
+        private final Outcome[] outcomes;
+        private final Duration hold;
+        private final List<Integer> positions = new ArrayList<>();
+        private int answered;
+        private long maxSeqNo = -1;
+
+        Share(List<Item> items, Outcome[] outcomes, Duration hold) {
+            this.items = items;
+            this.outcomes = outcomes;
+            this.hold = hold;
+        }
+
+        CompletableFuture<Void> send(Delivery.Patience patience, Consumer<Delivery> sender) {
+            Item first = items.get(positions.get(answered));
+            List<Operation> batch = nextBatch();
+            Stamp stamp = first.operation().writes() ? stamps.open(first.shard()) : null;
+            ShardRequest request = stamp == null
+                    ? new ShardRequest.Reads(batch)
+                    : new ShardRequest.Writes(stamp, first.index().mappingVersion(), batch);
+            Delivery delivery = new Delivery(first.index().name(), first.shard(), request, patience);
+            CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
+                if (stamp != null) stamps.finish(first.shard(), stamp);
+                if (reply instanceof ShardReply.Done done) {
+                    for (Outcome outcome : done.outcomes()) outcomes[positions.get(answered++)] = outcome;
+                    maxSeqNo = done.maxSeqNo();
+                    if (done.outcomes().getLast() instanceof Outcome.Failed last && last.isRefusal())
+                        failRest(0, last.cause());
+                } else {
+                    failRest(batch.size(), (SluiceException) failure);
+                }
+                return null;
+            });
+            sender.accept(delivery);
+            return settled.thenCompose(_ -> answered == positions.size()
+                    ? CompletableFuture.completedFuture(null)
+                    : send(Delivery.Patience.from(hold, MAX_WAIT), next -> courier.deliver(List.of(next))));
+        }
+
+        private List<Operation> nextBatch() {
+            List<Operation> batch = new ArrayList<>();
+            long bytes = 0;
+            for (int i = answered; i < positions.size() && bytes < MAX_BATCH_BYTES; i++) {
+                batch.add(items.get(positions.get(i)).operation());
+                bytes += batch.getLast().costBytes();
+            }
+            return batch;
+        }
+
+        /** Later batches are not sent, or they would overtake the client's retry of this one. */
+        private void failRest(int sent, SluiceException cause) {
+            SluiceException unsent = cause.status() < 500
+                    ? cause
+                    : Delivery.unavailable(
+                            "this item was not sent, after earlier ones for its shard got no answer, and the write was not saved");
+            for (int i = 0; answered < positions.size(); i++)
+                outcomes[positions.get(answered++)] = new Outcome.Failed(i < sent ? cause : unsent);
+        }
+
+        CompletableFuture<Void> awaitVisible(Refresh refresh) {
+            if (refresh == Refresh.NO || positions.stream().noneMatch(i -> outcomes[i] instanceof Outcome.Written)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            Item first = items.get(positions.getFirst());
+            long interval = first.index().refreshMillis();
+            boolean publishNow = refresh == Refresh.NOW || interval < 0 || interval > MAX_REFRESH_WAIT_MILLIS;
+            Delivery delivery = new Delivery(
+                    first.index().name(),
+                    first.shard(),
+                    new ShardRequest.AwaitVisible(maxSeqNo, publishNow),
+                    Delivery.Patience.from(MAX_WAIT, MAX_WAIT));
+            courier.deliver(List.of(delivery));
+            return delivery.reply().handle((_, failure) -> {
+                if (failure != null) {
+                    Outcome unseen = new Outcome.Failed(Delivery.unavailable(
+                            "the write was saved, but searches may not show it yet: " + failure.getMessage()));
+                    for (int i : positions) {
+                        if (outcomes[i] instanceof Outcome.Written) outcomes[i] = unseen;
+                    }
+                }
+                return null;
+            });
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package io.sluice.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.blob.Bucket;
+import io.sluice.id.ShardId;
+import io.sluice.sim.SimBucket;
+import io.sluice.sim.SimFibers;
+import io.sluice.sim.SimStore;
+import io.sluice.sim.World;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class BucketCatalogTest {
+    private static final int NODES = 3;
+    private static final int CHANGES = 10;
+
+    private final SimBucket objects = new SimBucket();
+    private final SimStore.Faults faults = new SimStore.Faults();
+    private final Map<String, Transport.Handler> handlers = new HashMap<>();
+
+    @Test
+    void racingChangesAreEachAppliedOnceThoughRepliesAreLostAndWritesLandLate() {
+        for (int seed = 0; seed < 200; seed++) race(new World(seed), new SimBucket(), seed);
+    }
+
+    private void race(World world, SimBucket shared, int seed) {
+        faults.rate = 0.08;
+        List<CompletableFuture<String>> clusters = new ArrayList<>();
+        for (int node = 0; node < NODES; node++) {
+            SimFibers fibers = new SimFibers(world);
+            String name = "node" + node;
+            clusters.add(fibers.supply(() -> {
+                BucketCatalog catalog = open(world, fibers, shared);
+                for (int i = 0; i < CHANGES; i++) catalog.update(append(new ShardId(name, i)));
+                return catalog.current().clusterUuid();
+            }));
+        }
+        world.runFor(600_000);
+        assertThat(clusters).allMatch(CompletableFuture::isDone);
+        assertThat(clusters.stream().map(CompletableFuture::join).distinct()).hasSize(1);
+
+        Catalog stored = read(world, shared);
+        assertThat(stored.deleted())
+                .as("seed %d", seed)
+                .hasSize(NODES * CHANGES)
+                .doesNotHaveDuplicates();
+        assertThat(stored.version()).isEqualTo(NODES * CHANGES);
+    }
+
+    @Test
+    void aNodeTrustsItsCatalogOnlyOnceItHasJoinedAndReadItAgain() {
+        World world = new World(1);
+        SharedCatalog running = share(world, "running", List.of());
+        SharedCatalog starting = share(world, "starting", List.of());
+        var _ = running.update(append(new ShardId("a", 0)));
+        world.runFor(1_000);
+        assertThat(starting.current().version()).isZero();
+        assertThat(starting.hearsOfChanges()).isFalse();
+        assertThat(starting.freshness().ageMillis())
+                .as("a search that read the catalog itself may still be answered")
+                .isLessThan(CatalogService.MAX_AGE_MILLIS);
+
+        starting.onJoined();
+        world.runFor(1_000);
+        assertThat(starting.current().version()).isOne();
+        assertThat(starting.hearsOfChanges()).isTrue();
+        assertThat(starting.freshness().ageMillis()).isLessThanOrEqualTo(1_000);
+    }
+
+    @Test
+    void aNodeThatJoinsOrComesBackDuringAnOutageTrustsItsCatalogOnlyOnceAReadSucceeds() {
+        World world = new World(1);
+        SharedCatalog running = share(world, "running", List.of());
+        SharedCatalog joining = share(world, "joining", List.of());
+        for (int join = 1; join <= 2; join++) {
+            var _ = running.update(append(new ShardId("a", join)));
+            assertThat(world.runUntil(
+                            () -> running.current().version()
+                                    > joining.current().version(),
+                            1_000))
+                    .isTrue();
+            faults.cutOffUntil = Long.MAX_VALUE;
+            joining.onJoined();
+            world.runFor(25_000);
+            assertThat(joining.current().version()).isEqualTo(join - 1);
+            assertThat(joining.hearsOfChanges()).isFalse();
+
+            faults.cutOffUntil = 0;
+            assertThat(world.runUntil(joining::hearsOfChanges, 60_000)).isTrue();
+            assertThat(joining.current().version()).isEqualTo(join);
+        }
+    }
+
+    @Test
+    void anAbsentNodeThatStillAnswersGetsAChangeAndASilentOneDoesNotHoldItUp() {
+        World world = new World(1);
+        SharedCatalog running = share(world, "running", List.of("stopping", "silent"));
+        SharedCatalog stopping = share(world, "stopping", List.of());
+        CompletableFuture<CatalogService.Change> change = running.update(append(new ShardId("a", 0)));
+        world.runFor(2_000);
+        assertThat(change).isCompletedWithValueMatching(CatalogService.Change::acknowledged);
+        assertThat(stopping.current().version()).isOne();
+    }
+
+    private SharedCatalog share(World world, String name, List<String> absent) {
+        SimFibers fibers = new SimFibers(world);
+        CompletableFuture<BucketCatalog> opening = fibers.supply(() -> open(world, fibers, objects));
+        world.runFor(1_000);
+        fibers.start(opening.join()::keepFresh);
+        Transport transport = new Transport() {
+            @Override
+            public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
+                Handler handler = handlers.get(node);
+                return handler == null ? new CompletableFuture<>() : handler.handle(name, request);
+            }
+
+            @Override
+            public void register(Action action, Handler handler) {
+                handlers.put(name, handler);
+            }
+        };
+        return new SharedCatalog(
+                fibers, opening.join(), transport, () -> new SharedCatalog.Audience(List.of(name), absent), _ -> {});
+    }
+
+    @Test
+    void aChangeThatGetsNoAnswerSaysSoAndHoldsUpNoLaterOne() {
+        World world = new World(1);
+        SimFibers fibers = new SimFibers(world);
+        CompletableFuture<BucketCatalog> opening = fibers.supply(() -> open(world, fibers, objects));
+        world.runFor(1_000);
+        BucketCatalog catalog = opening.join();
+
+        faults.cutOffUntil = 60_000;
+        CompletableFuture<CatalogObject> unanswered = fibers.supply(() -> catalog.update(append(new ShardId("a", 0))));
+        world.runFor(60_000);
+        assertThat(unanswered).isDone();
+        assertThatThrownBy(unanswered::join).hasMessageContaining("may or may not have been saved");
+
+        ShardId later = new ShardId("b", 0);
+        fibers.start(() -> catalog.update(append(later)));
+        world.runFor(1_000);
+        assertThat(read(world, objects).deleted()).containsExactly(later);
+    }
+
+    private BucketCatalog open(World world, SimFibers fibers, SimBucket shared) {
+        SimStore store = new SimStore(world, shared, fibers, faults);
+        return new BucketCatalog(fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES));
+    }
+
+    private Catalog read(World world, SimBucket shared) {
+        SimFibers fibers = new SimFibers(world);
+        CompletableFuture<Catalog> read =
+                fibers.supply(() -> open(world, fibers, shared).current());
+        assertThat(world.runUntil(read::isDone, 60_000)).isTrue();
+        return read.join();
+    }
+
+    /** A change that would show if it were applied twice. */
+    private static UnaryOperator<Catalog> append(ShardId shard) {
+        return old -> new Catalog(
+                old.clusterUuid(),
+                old.version(),
+                old.indices(),
+                Stream.concat(old.deleted().stream(), Stream.of(shard)).toList());
+    }
+}

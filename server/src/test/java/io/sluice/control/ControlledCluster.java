@@ -1,0 +1,258 @@
+package io.sluice.control;
+
+import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.Election;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.Registration;
+import io.sluice.cluster.StatusDelta;
+import io.sluice.id.ShardId;
+import io.sluice.transport.AddressBook;
+import io.sluice.transport.Transport;
+import io.sluice.transport.UnreachableException;
+import io.sluice.write.FakeCatalog;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Real controllers and agents, on a clock, a network and an election that the test runs. Its one shard never loads. */
+final class ControlledCluster implements AutoCloseable {
+    static final long NEVER = TimeUnit.DAYS.toMillis(1);
+
+    private static final long TICK_MILLIS = 50;
+
+    /** How long a call takes to arrive. Its reply comes at once. */
+    @FunctionalInterface
+    interface Network {
+        long delayMillis(String from, String to, Transport.Action action);
+    }
+
+    private record Event(long atMillis, long number, Runnable work) {}
+
+    final List<String> names;
+    /** Every node that a layout has ever called absent. */
+    final Set<String> convicted = new TreeSet<>();
+
+    Network network = (_, _, _) -> 1;
+
+    private final Map<String, Node> nodes = new TreeMap<>();
+    private final FakeCatalog catalog = new FakeCatalog(1, "{}");
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atMillis).thenComparingLong(Event::number));
+    private long eventCount;
+    private long nowMillis;
+    private boolean coordinatorIsNew;
+    private String leader;
+    private Map<String, Registration> registered;
+
+    /** The last node is its controller. */
+    ControlledCluster(int size) {
+        names = IntStream.range(0, size).mapToObj("n%03d"::formatted).toList();
+        names.forEach(name -> nodes.put(name, new Node(name)));
+        register(names);
+        elect(names.getLast());
+        runFor(8_000);
+    }
+
+    ShardId shard() {
+        return catalog.index().shard(0);
+    }
+
+    Layout layoutOf(String node) {
+        return nodes.get(node).agent.layout();
+    }
+
+    ClusterAdmin adminOf(String node) {
+        return new AdminClient(nodes.get(node), () -> layoutOf(node), node);
+    }
+
+    void register(List<String> listed) {
+        registered = listed.stream().collect(Collectors.toMap(name -> name, name -> nodes.get(name).self));
+    }
+
+    /** Only these nodes have registered again so far. */
+    void restartCoordinator(List<String> listed) {
+        register(listed);
+        coordinatorIsNew = true;
+    }
+
+    /** An earlier controller works on until it is outranked. */
+    void elect(String node) {
+        leader = node;
+        nodes.get(node).tick();
+    }
+
+    void kill(String node) {
+        nodes.get(node).killed = true;
+    }
+
+    void pause(String node) {
+        nodes.get(node).paused = true;
+    }
+
+    /** It comes back knowing no layout. */
+    void restart(String node) {
+        kill(node);
+        nodes.put(node, new Node(node)).agent.close();
+    }
+
+    /** As if a candidate with that epoch had reached every node, and then died. */
+    void announce(long epoch) {
+        byte[] probe = new Probe(epoch, 0, 0, List.of()).toBytes();
+        for (Node node : nodes.values()) node.answer("departed", Actions.PROBE, probe, new CompletableFuture<>());
+    }
+
+    List<String> inOffice() {
+        return nodes.values().stream()
+                .filter(node -> !node.killed && node.controller != null && node.controller.isPlanning())
+                .map(node -> node.self.name())
+                .toList();
+    }
+
+    long nowMillis() {
+        return nowMillis;
+    }
+
+    void runFor(long millis) {
+        long until = nowMillis + millis;
+        runUntil(() -> nowMillis >= until);
+    }
+
+    /** Returns how long it took. */
+    long runUntil(BooleanSupplier condition) {
+        long start = nowMillis;
+        while (!condition.getAsBoolean()) {
+            if (nowMillis - start > 60_000) throw new AssertionError("it did not happen within a minute");
+            if (++nowMillis % TICK_MILLIS == 0) nodes.values().forEach(Node::tick);
+            for (Event event; (event = nextDue()) != null; ) event.work.run();
+        }
+        return nowMillis - start;
+    }
+
+    /** An {@link AdminClient} pauses in real time before it tries again, so this keeps the clock to about that pace. */
+    void await(CompletableFuture<Void> order) throws InterruptedException {
+        while (!order.isDone()) {
+            runFor(1);
+            Thread.sleep(1);
+        }
+        order.join();
+    }
+
+    @Override
+    public void close() {
+        nodes.values().forEach(node -> node.agent.close());
+    }
+
+    private synchronized Event nextDue() {
+        return events.isEmpty() || events.peek().atMillis > nowMillis ? null : events.poll();
+    }
+
+    private synchronized void after(long millis, Runnable work) {
+        events.add(new Event(nowMillis + millis, eventCount++, work));
+    }
+
+    private final class Node implements Transport, Election {
+        final Registration self;
+        final Agent agent;
+        final Map<String, Handler> handlers = new HashMap<>();
+        Controller controller;
+        boolean killed;
+        boolean paused;
+
+        Node(String name) {
+            self = new Registration(name, "zone", "http://" + name, name + ":1", 1 + nowMillis * 1_000);
+            agent = new Agent(self, this, new AddressBook(), () -> StatusDelta.NOTHING, _ -> {});
+            agent.start();
+            agent.onChange(layout -> layout.nodes().values().stream()
+                    .filter(member -> !member.alive())
+                    .forEach(member -> convicted.add(member.name())));
+            AdminClient.serve(
+                    this,
+                    order -> controller == null
+                            ? CompletableFuture.failedFuture(AdminClient.noController("none here"))
+                            : controller.order(order));
+        }
+
+        void tick() {
+            if (killed || paused) return;
+            if (controller != null && controller.outcome() != null) controller = null;
+            if (controller == null && leads()) {
+                var settings = new ClusterSettings(
+                        self.name(), "zone", "", self.transportAddress(), "", 0, Duration.ofMinutes(10), null);
+                var clock = new ControllerClock(() -> TimeUnit.MILLISECONDS.toNanos(nowMillis));
+                controller =
+                        new Controller(settings, agent, this, new AddressBook(), catalog, this, clock, new Turns());
+            }
+            if (controller != null) controller.tick();
+        }
+
+        @Override
+        public boolean leads() {
+            return self.name().equals(leader);
+        }
+
+        @Override
+        public Map<String, Registration> registered() {
+            return leads() ? registered : null;
+        }
+
+        @Override
+        public boolean isRefilling() {
+            return coordinatorIsNew;
+        }
+
+        @Override
+        public void register(Action action, Handler handler) {
+            handlers.put(action.name(), handler);
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
+            after(timeout.toMillis(), () -> reply.completeExceptionally(new UnreachableException("silent", true)));
+            after(node.equals(self.name()) ? 1 : network.delayMillis(self.name(), node, action), () -> {
+                if (!killed && !reply.isDone()) nodes.get(node).answer(self.name(), action, request, reply);
+            });
+            return reply;
+        }
+
+        private void answer(String from, Action action, byte[] request, CompletableFuture<byte[]> reply) {
+            if (killed) reply.completeExceptionally(new UnreachableException("refused", false));
+            if (killed || paused) return;
+            CompletableFuture<byte[]> answer = handlers.get(action.name()).handle(from, request);
+            // An agent answers on its own thread, which must not run beside the test's.
+            if (!action.equals(Actions.MOVE) && !action.equals(Actions.DRAIN)) answer.join();
+            answer.whenComplete((bytes, failure) -> {
+                if (failure == null) reply.complete(bytes);
+                else reply.completeExceptionally(failure);
+            });
+        }
+
+        /** The controller's thread. */
+        private final class Turns extends ScheduledThreadPoolExecutor {
+            Turns() {
+                super(0);
+            }
+
+            @Override
+            public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+                after(unit.toMillis(delay), () -> {
+                    if (!killed && !paused) task.run();
+                });
+                return null;
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.sluice.control;
+
+import static io.sluice.control.ControlledCluster.NEVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.Layout;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An order that has been acknowledged outlasts every change of controller. */
+@Timeout(60)
+class OrdersTest {
+    private static final String CLIENT = "n001";
+    private static final String TARGET = "n002";
+    private static final String SLOW = "n003";
+    private static final String NEXT = "n004";
+    private static final String OLD = "n005";
+
+    private final ControlledCluster cluster = new ControlledCluster(6);
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    /** The successor hears most nodes every 200 ms, gives up on the slow one after 700, and its layout spreads in 10 more. */
+    static IntStream momentsOfAHandOver() {
+        return IntStream.of(0, 5, 15, 300, 590, 650, 690, 698, 700, 705, 720);
+    }
+
+    @ParameterizedTest
+    @MethodSource("momentsOfAHandOver")
+    void aDrainOutlastsAHandOver(int atMillis) throws Exception {
+        beginHandOver(atMillis);
+        cluster.await(drain(true));
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @ParameterizedTest
+    @MethodSource("momentsOfAHandOver")
+    void theEndOfADrainOutlastsAHandOver(int atMillis) throws Exception {
+        cluster.await(drain(true));
+        beginHandOver(atMillis);
+        cluster.await(drain(false));
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isFalse();
+    }
+
+    /** At some of these moments the successor inherits the move, and must not refuse it when it is repeated. */
+    @ParameterizedTest
+    @MethodSource("momentsOfAHandOver")
+    void aMoveOutlastsAHandOver(int atMillis) throws Exception {
+        String from = cluster.layoutOf(CLIENT).shards().get(cluster.shard()).primary();
+        beginHandOver(atMillis);
+        cluster.await(cluster.adminOf(CLIENT).move(cluster.shard(), from, TARGET));
+        Layout.Goal goal = settledUnder(NEXT).shards().get(cluster.shard()).goal();
+        assertThat(goal.copies()).containsExactly(TARGET);
+        assertThat(goal.pin()).isEqualTo(Layout.Pin.COPIES_AND_PRIMARY);
+    }
+
+    @ParameterizedTest
+    @MethodSource("momentsOfAHandOver")
+    void aDrainOutlastsAHandOverThatTheOldControllerHearsOfLast(int atMillis) throws Exception {
+        beginHandOver(OLD, atMillis);
+        cluster.await(drain(true));
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @Test
+    void aControllerThatHasHeardOfItsSuccessorLeavesOrdersToIt() throws Exception {
+        beginHandOver(100);
+        CompletableFuture<Void> order = drain(true);
+        cluster.runFor(100);
+        assertThat(cluster.layoutOf(CLIENT).nodes().get(TARGET).draining()).isFalse();
+        cluster.await(order);
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @Test
+    void anOrderOutlastsAControllerKilledAsItAcknowledges() throws Exception {
+        cluster.network = (from, to, _) -> !from.equals(OLD) ? 1 : to.equals(NEXT) ? 400 : 100;
+        cluster.await(drain(true).thenRun(() -> cluster.kill(OLD)));
+        // The successor has only its own layout to go by.
+        cluster.network = (_, _, _) -> 1_000;
+        cluster.elect(NEXT);
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @Test
+    void aSuccessorWithNoLayoutWaitsForSlowNodesAndFetchesTheirsAgain() throws Exception {
+        cluster.await(drain(true));
+        cluster.kill(OLD);
+        cluster.restart(NEXT);
+        long fetchesWorkFrom = cluster.nowMillis() + 2_000;
+        cluster.network = (_, _, action) ->
+                action.equals(Actions.FETCH_LAYOUT) && cluster.nowMillis() < fetchesWorkFrom ? NEVER : 900;
+        cluster.elect(NEXT);
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @Test
+    void anOrderWaitsForAPausedNodeOnlyUntilItsVerdict() {
+        cluster.pause(SLOW);
+        assertThat(cluster.runUntil(drain(true)::isDone)).isBetween(2_500L, 3_100L);
+        assertThat(cluster.layoutOf(CLIENT).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @Test
+    void aCampaignThatNeverEndsHoldsUpNoOrder() throws Exception {
+        beginHandOver(15);
+        cluster.kill(NEXT);
+        cluster.elect(OLD);
+        cluster.await(drain(true));
+        assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    private CompletableFuture<Void> drain(boolean draining) {
+        return cluster.adminOf(CLIENT).drain(TARGET, draining);
+    }
+
+    private void beginHandOver(int millis) {
+        beginHandOver(SLOW, millis);
+    }
+
+    private void beginHandOver(String slow, int millis) {
+        cluster.network = (from, to, _) -> !from.equals(NEXT) ? 1 : to.equals(slow) ? 900 : 10;
+        cluster.elect(NEXT);
+        cluster.runFor(millis);
+    }
+
+    private Layout settledUnder(String controller) {
+        cluster.runFor(10_000);
+        assertThat(cluster.layoutOf(CLIENT).controller()).isEqualTo(controller);
+        return cluster.layoutOf(CLIENT);
+    }
+}

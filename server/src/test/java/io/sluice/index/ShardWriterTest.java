@@ -1,0 +1,264 @@
+package io.sluice.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.id.CheckpointId;
+import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.StoredDocument;
+import io.sluice.index.document.StoredDocuments;
+import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.Snapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.TermQuery;
+import org.junit.jupiter.api.Test;
+
+class ShardWriterTest extends ShardTestBase {
+    private void writeSegments(int count) throws IOException {
+        for (int i = 0; i < count; i++) {
+            int first = (int) latest.number() * 5;
+            putRange(first, first + 5, "red");
+            refresh();
+        }
+    }
+
+    private CompletableFuture<Void> forceMergeInBackground() {
+        return CompletableFuture.runAsync(() -> {
+            try {
+                writer.forceMerge(1);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    @Test
+    void lookupSeesTheLastFlush() throws IOException {
+        writer.put("é/1", null, 7, 8, 9, new byte[] {1, 2}, List.of(), true);
+        assertThat(writer.lookup("é/1", true)).isNull();
+        writer.flush();
+        writer.delete("é/1");
+        assertThat(writer.lookup("é/1", true))
+                .usingRecursiveComparison()
+                .isEqualTo(new StoredDocument("é/1", null, 7, 8, 9, new byte[] {1, 2}));
+        assertThat(writer.lookup("é/1", false))
+                .usingRecursiveComparison()
+                .isEqualTo(new StoredDocument("é/1", null, 7, 8, 9, new byte[0]));
+        writer.flush();
+        assertThat(writer.lookup("é/1", true)).isNull();
+    }
+
+    @Test
+    void writesAndLookupsGoOnDuringACaptureAndStayOutOfIt() throws IOException {
+        putRange(0, 2, "old");
+        refresh();
+        putRange(2, 4, "old");
+        FutureTask<Void> meanwhile = new FutureTask<>(() -> {
+            assertThat(writer.lookup("item0", false)).isNotNull();
+            assertThat(writer.lookup("item2", false)).as("not flushed yet").isNull();
+            writer.delete("item0");
+            writer.delete("item2");
+            for (int item : new int[] {1, 3, 4}) putRange(item, item + 1, "new");
+            return null;
+        });
+
+        Snapshot snapshot = bucket.publish(primary, writer.capture(() -> {
+            Thread.ofPlatform().daemon().start(meanwhile);
+            assertThat(meanwhile).succeedsWithin(Duration.ofSeconds(30));
+        }));
+
+        latest = new CheckpointId(1, 2);
+        bucket.follow(replica, latest, snapshot);
+        assertThat(Shards.documents(replica))
+                .isEqualTo(Map.of("item0", "old", "item1", "old", "item2", "old", "item3", "old"));
+        refresh();
+        assertThat(Shards.documents(replica)).isEqualTo(Map.of("item1", "new", "item3", "new", "item4", "new"));
+    }
+
+    @Test
+    void aLargeSourceSurvivesMergesAndTheWayToAReplica() throws IOException {
+        byte[] source = new byte[5_000_000];
+        new Random(1).nextBytes(source);
+        writer.put("large", "seller", 1, 1, 1, source, List.of(), true);
+        writeSegments(2);
+        writer.forceMerge(1);
+        refresh();
+        try (ShardView view = Shards.view(replica)) {
+            int doc = new IndexSearcher(view.reader())
+                    .search(new TermQuery(new Term(MetadataFields.ID, "large")), 1)
+                    .scoreDocs[0]
+                    .doc;
+            assertThat(Arrays.equals(
+                            new StoredDocuments(view.reader()).read(doc, true).source(), source))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void sourcesOnBothSidesOfTheCompressedSizeComeBackWhole() throws IOException {
+        Map<String, String> written = new HashMap<>();
+        for (int length = 4050; length < 4110; length++) {
+            String source = "ab ".repeat(length).substring(0, length);
+            written.put("item" + length, source);
+            Shards.put(writer, "item" + length, length, source);
+            if (length % 20 == 0) writer.flush();
+        }
+        writer.forceMerge(1);
+        refresh();
+        assertThat(Shards.documents(replica)).isEqualTo(written);
+    }
+
+    @Test
+    void aRefusedDocumentLeavesTheOldOne() throws IOException {
+        Shards.put(writer, "item", 1, "old");
+        var immense = new StringField("keyword", "x".repeat(40_000), Field.Store.NO);
+        assertThatThrownBy(() -> writer.put("item", null, 2, 2, 1, new byte[0], List.of(immense), false))
+                .isInstanceOf(IllegalArgumentException.class);
+        refresh();
+        assertThat(Shards.documents(replica)).isEqualTo(Map.of("item", "old"));
+        assertThat(link.failures).isEmpty();
+    }
+
+    @Test
+    void refreshesGoOnWhileMergesAreHeldAndShowNoneOfThem() throws IOException {
+        CompletableFuture<Void> admitted = new CompletableFuture<>();
+        List<List<IndexFile>> held = new CopyOnWriteArrayList<>();
+        link.onMerge = segment -> {
+            held.add(segment);
+            return admitted;
+        };
+        writeSegments(150);
+        Shards.eventually(() -> assertThat(held)
+                .hasSizeGreaterThan(10)
+                .hasSize(writer.mergeStats().current()));
+        for (List<IndexFile> segment : held) {
+            for (IndexFile file : segment) bucket.upload(primary, file);
+        }
+        writer.delete("item3");
+        assertThat(refresh().files()).hasSize(150 * 3);
+        assertThat(writer.changedByMerges()).isFalse();
+
+        List<IndexFile> fetchedAhead = held.stream().flatMap(List::stream).toList();
+        bucket.fetch(replica, fetchedAhead);
+        for (List<IndexFile> segment : held) replica.warm(segment);
+        link.onMerge = _ -> new CompletableFuture<>();
+        int merges = held.size();
+        admitted.complete(null);
+        Shards.eventually(() -> assertThat(writer.mergeStats().total()).isEqualTo(merges));
+        assertThat(writer.changedByMerges()).isTrue();
+
+        long fetched = bucket.bytesFetched();
+        assertThat(refresh().files()).containsAll(fetchedAhead);
+        assertThat(bucket.bytesFetched()).isEqualTo(fetched);
+        assertThat(Shards.documents(replica)).hasSize(749).doesNotContainKey("item3");
+    }
+
+    @Test
+    void aMergeThatIsNotAdmittedIsDroppedAndTheWriterLivesOn() throws IOException {
+        writeSegments(3);
+        link.onMerge = _ -> CompletableFuture.failedFuture(new IOException("the store is down"));
+        assertThatThrownBy(() -> writer.forceMerge(1)).hasMessageContaining("dropped");
+        assertThat(Shards.filesIn(root.resolve("primary")))
+                .isEqualTo(Bucket.namesOf(refresh().files()))
+                .hasSize(9);
+
+        link.onMerge = _ -> CompletableFuture.allOf();
+        writer.forceMerge(1);
+        assertThat(writer.changedByMerges()).isTrue();
+        assertThat(refresh().files()).hasSize(3);
+        assertThat(Shards.documents(replica)).hasSize(15);
+        assertThat(link.failures).isEmpty();
+    }
+
+    @Test
+    void closingDoesNotWaitForAHeldMerge() throws IOException {
+        writeSegments(3);
+        link.onMerge = _ -> new CompletableFuture<>();
+        CompletableFuture<Void> forced = forceMergeInBackground();
+        Shards.eventually(() -> assertThat(writer.mergeStats().held()).isOne());
+        writer.close();
+        assertThatThrownBy(forced::join).isInstanceOf(CompletionException.class);
+        assertThat(root.resolve("primary")).isEmptyDirectory();
+        assertThat(link.failures).isEmpty();
+    }
+
+    @Test
+    void smallMergesPassLargeOnesAndClosingPassesThemAll() throws IOException {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        try {
+            for (int i = 0; i < 20; i++) resources.mergeLanes().submit(6L << 30, done::join);
+            writeSegments(3);
+            writer.forceMerge(1);
+            writeSegments(3);
+            for (int i = 0; i < 20; i++) resources.mergeLanes().submit(1, done::join);
+            CompletableFuture<Void> forced = forceMergeInBackground();
+            Shards.eventually(() -> assertThat(writer.mergeStats().current()).isOne());
+            writer.close();
+            assertThatThrownBy(forced::join).isInstanceOf(CompletionException.class);
+        } finally {
+            done.complete(null);
+        }
+    }
+
+    @Test
+    void aCaptureKeepsItsFilesThroughMergesCleanupAndClose() throws IOException {
+        writeSegments(3);
+        ShardWriter.Capture capture = writer.capture();
+        writer.forceMerge(1);
+        refresh();
+        primary.keepOnly(Set.of());
+        writer.close();
+        assertThat(Shards.filesIn(root.resolve("primary"))).isEqualTo(Bucket.namesOf(capture.files()));
+        capture.release().run();
+        assertThat(root.resolve("primary")).isEmptyDirectory();
+    }
+
+    @Test
+    void aPromotedWriterLetsGoOfItsBase() throws IOException {
+        writeSegments(3);
+        Snapshot base = refresh();
+        writer = replica.openWriter(2, base, Shards.ANALYZER, link);
+        writer.forceMerge(1);
+        Snapshot merged = bucket.publish(replica, writer);
+        bucket.follow(replica, new CheckpointId(2, 1), merged);
+        Shards.eventually(
+                () -> assertThat(Shards.filesIn(root.resolve("replica"))).isEqualTo(Bucket.namesOf(merged.files())));
+        assertThatThrownBy(() -> replica.openWriter(2, merged, Shards.ANALYZER, link))
+                .hasMessageContaining("term 2");
+    }
+
+    @Test
+    @org.junit.jupiter.api.condition.EnabledOnOs(org.junit.jupiter.api.condition.OS.LINUX)
+    void aFullDiskFailsThePrimaryOnceEvenWithAMergeHeld() throws IOException {
+        writeSegments(3);
+        link.onMerge = _ -> new CompletableFuture<>();
+        forceMergeInBackground();
+        Shards.eventually(() -> assertThat(writer.mergeStats().held()).isOne());
+        String next = "_" + Long.toString(SegmentFiles.firstNumber(1) + 4, Character.MAX_RADIX) + SegmentFiles.DATA;
+        Files.createSymbolicLink(root.resolve("primary").resolve(next), Path.of("/dev/full"));
+        putRange(100, 105, "lost");
+        assertThatThrownBy(writer::capture).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> writer.delete("item1")).isInstanceOf(IOException.class);
+        assertThat(link.failures).hasSize(1);
+    }
+}

@@ -1,0 +1,174 @@
+package io.sluice.query;
+
+import static io.sluice.compare.Dice.json;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.compare.Dice;
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schema;
+import java.io.IOException;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryCompilerTest {
+    private static final Schema SCHEMA = Schema.of(json("""
+            {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['boot, leather shoe', 'bl, lea']}},
+             'analyzer': {'wide': {'tokenizer': 'standard', 'filter': ['lowercase', 'same']}}}}"""), json("""
+            {'properties': {'title': {'type': 'text'}, 'body': {'type': 'text'}, 'brand': {'type': 'keyword', 'normalizer': 'lowercase'},
+             'stock': {'type': 'integer'}, 'price': {'type': 'scaled_float', 'scaling_factor': 100}, 'rating': {'type': 'float', 'index': false},
+             'listed': {'type': 'date'}, 'active': {'type': 'boolean'}, 'seller.code': {'type': 'keyword', 'doc_values': false}}}"""));
+    private static final MemoryIndex INDEX = new MemoryIndex(
+            SCHEMA,
+            Stream.of(
+                            "{'title': 'red leather shoe', 'body': 'soft', 'brand': 'Acme', 'stock': 1, 'price': 79.99, 'rating': 0.1, 'listed': '2026-02-10T08:00', 'active': true}",
+                            "{'title': ['blue shoe', 'red'], 'body': 'red laces', 'brand': 'Nova', 'stock': [2, 9], 'price': 5, 'listed': '2026-02-09', 'active': false}",
+                            "{'title': 'red boot', 'body': 'leather', 'stock': 3, 'rating': 4.5, 'seller': {'code': 'x'}}")
+                    .map(Dice::json)
+                    .toList());
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'term': {'brand': 'ACME'}}                                                     ; d0
+            {'term': {'stock': 1.5}}                                                        ;
+            {'term': {'rating': 0.1}}                                                       ; d0
+            {'term': {'listed': '2026-02-10'}}                                              ; d0
+            {'term': {'title': {'value': 'BOOT', 'case_insensitive': true}}}                ; d2
+            {'wildcard': {'title': {'value': 'BOOT\\\\', 'case_insensitive': true}}}           ; ``
+            {'term': {'unmapped': 1}}                                                       ;
+            {'terms': {'stock': [9, '3', 1.5]}}                                             ; d1 d2
+            {'ids': {'values': ['d1', 'none']}}                                             ; d1
+            {'range': {'stock': {'gt': 1.5, 'lt': 3}}}                                      ; d1
+            {'range': {'price': {'gt': 5, 'lte': 79.99}}}                                   ; d0
+            {'range': {'listed': {'lte': 'now-1d/d'}}}                                      ; d1
+            {'range': {'active': {'gt': false}}}                                            ; d0
+            {'exists': {'field': 'seller'}}                                                 ; d2
+            {'prefix': {'brand': 'AC'}}                                                     ; d0
+            {'wildcard': {'title': 'b??e*'}}                                                ; d1
+            {'match': {'title': {'query': 'lether shoo', 'fuzziness': 'AUTO', 'operator': 'and'}}} ; d0
+            {'match': {'title': {'query': 'red blue shoe', 'minimum_should_match': '2<-34%'}}} ; d0 d1
+            {'match': {'title': {'query': '!', 'zero_terms_query': 'all'}}}                 ; d0 d1 d2
+            {'match': {'stock': {'query': 'many', 'lenient': true}}}                        ;
+            {'match_phrase': {'title': 'shoe red'}}                                         ;
+            {'match_phrase': {'title': {'query': 'red shoe', 'slop': 1}}}                   ; d0
+            {'match_phrase': {'title': {'query': 'red boot', 'analyzer': 'wide'}}}          ; d0 d2
+            {'match_phrase_prefix': {'title': 'red le'}}                                    ; d0
+            {'match_bool_prefix': {'title': {'query': 'red bo', 'operator': 'and'}}}        ; d2
+            {'multi_match': {'query': 'boot leather', 'type': 'cross_fields', 'operator': 'and', 'fields': ['title', 'b*y']}} ; d2
+            {'multi_match': {'query': '9'}}                                                 ; d1
+            {'bool': {'must_not': {'term': {'active': true}}}}                              ; d1 d2
+            {'bool': {'filter': {'function_score': {'field_value_factor': {'field': 'stock'}, 'min_score': 2}}}} ; d1 d2
+            {'simple_query_string': {'query': 'sho* + -blue', 'fields': ['title']}}         ; d0
+            {'query_string': {'query': 'title:blue-sh*', 'analyze_wildcard': true, 'default_operator': 'and'}} ; d1
+            {'query_string': {'query': 'title:bl*', 'analyze_wildcard': true, 'analyzer': 'wide'}} ; d0 d1
+            {'simple_query_string': {'query': 'blu.*', 'analyze_wildcard': true, 'fields': ['title']}} ; d1
+            {'match_bool_prefix': {'title': {'query': 'boot blu.', 'analyzer': 'wide'}}}    ; d0 d1 d2
+            {'query_string': {'query': 'red shoe', 'fields': ['title'], 'type': 'phrase', 'phrase_slop': 1}} ; d0
+            {'match_bool_prefix': {'body': {'query': 'boot', 'analyzer': 'wide', 'fuzziness': 2}}} ;
+            {'query_string': {'query': 'red', 'default_field': 'body', 'fields': [], 'max_determinized_states': 10000, 'enable_position_increments': true, 'escape': false}} ; d1
+            {'function_score': {'linear': {'stock': {'origin': 9, 'scale': 1}, 'multi_value_mode': 'MIN'}, 'min_score': 1}} ; d1
+            {'query_string': {'query': 'RED AND stock:>2 -brand:n*'}}                       ; d2
+            """)
+    void matches(String query, String ids) throws IOException {
+        assertThat(String.join(" ", new TreeSet<>(INDEX.search(json(query)).keySet())))
+                .isEqualTo(ids == null ? "" : ids);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'analysis': {'analyzer': {'default_search': {'type': 'simple'}}}}        ; {'match': {'a': 'OAK'}}             ; 1
+            {'analysis': {'analyzer': {'default_search': {'type': 'simple'}}}}        ; {'match': {'b': 'OAK'}}             ; 0
+            {'analysis': {'analyzer': {'default_search_quoted': {'type': 'simple'}}}} ; {'match_phrase': {'b': 'OAK DESK'}} ; 1
+            {'analysis': {'analyzer': {'default_search_quoted': {'type': 'simple'}}}} ; {'match': {'a': 'OAK'}}             ; 0
+            {'query': {'default_field': 'nothing, b'}}                                ; {'multi_match': {'query': 'oak'}}   ; 1
+            """)
+    void followsTheDefaultsOfTheIndex(String settings, String query, int count) throws IOException {
+        ObjectNode mappings = json("""
+                {'properties': {'a': {'type': 'text', 'analyzer': 'whitespace'},
+                 'b': {'type': 'text', 'analyzer': 'whitespace', 'search_analyzer': 'whitespace'}}}""");
+        // The catalog holds the canonical mapping, which must mean the same.
+        Schema schema =
+                Schema.of(json(settings), Schema.of(json(settings), mappings).mappings());
+        var index = new MemoryIndex(schema, List.of(json("{'a': 'oak desk', 'b': 'oak desk'}")));
+        assertThat(index.count(json(query))).isEqualTo(count);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'term': {'brand': {'value': 'acme', 'boost': 2}}}                              ; 2
+            {'match': {'body': 'soft'}}                                                     ; 0.49662
+            {'boosting': {'positive': {'match_all': {}}, 'negative': {'term': {'stock': 1}}, 'negative_boost': 0.2}} ; 0.2
+            {'function_score': {'functions': [{'weight': 2}, {'weight': 4, 'field_value_factor': {'field': 'stock', 'factor': 4, 'modifier': 'sqrt'}}], 'score_mode': 'avg'}} ; 1.66667
+            {'function_score': {'functions': [{'weight': 3, 'filter': {'match_all': {'boost': 2}}}], 'score_mode': 'avg'}} ; 3
+            {'function_score': {'gauss': {'listed': {'scale': '2h'}}, 'boost_mode': 'sum'}} ; 1.0625
+            """)
+    void scoresTheFirstDocument(String query, float score) throws IOException {
+        assertThat(INDEX.search(json(query)).get("d0")).isCloseTo(score, within(1e-4f));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'regexp': {'title': 'a'}}                               ; parsing_exception          ; [regexp]
+            {'match_all': {'_name': 'a'}}                            ; parsing_exception          ; [_name]
+            {'match': {'title': {'query': 'a', 'slop': 1}}}          ; parsing_exception          ; [slop]
+            {'term': {'a': 1, 'b': 2}}                               ; parsing_exception          ; one field
+            {'term': {'_index': 'a'}}                                ; query_shard_exception      ; [_index]
+            {'term': {'stock': 'many'}}                              ; query_shard_exception      ; [many]
+            {'prefix': {'stock': '1'}}                               ; query_shard_exception      ; [stock]
+            {'query_string': {'query': 'a AND'}}                     ; query_shard_exception      ; [a AND]
+            {'match_all': {'boost': -1}}                             ; illegal_argument_exception ; [boost]
+            {'function_score': {'field_value_factor': {'field': 'price'}}} ; illegal_argument_exception ; [missing]
+            """)
+    void refusesByName(String query, String type, String reason) {
+        assertThatThrownBy(() -> INDEX.search(json(query)))
+                .hasMessageContaining(reason)
+                .extracting("type")
+                .isEqualTo(type);
+    }
+
+    @Test
+    void oversizedQueriesAreRefused() {
+        assertThatThrownBy(() -> INDEX.compile(json("{'match': {'title': '" + "a ".repeat(1025) + "'}}")))
+                .hasMessageContaining("1024 clauses");
+        assertThatThrownBy(() -> INDEX.compile(json("{'bool': {'must': ".repeat(31) + "[]" + "}}".repeat(31))))
+                .hasMessageContaining("30 deep");
+        assertThatThrownBy(() -> INDEX.compile(json("{'query_string': {'query': '" + "(".repeat(20_000) + "'}}")))
+                .hasMessageContaining("parentheses");
+        assertThatThrownBy(() -> INDEX.compile(json("{'wildcard': {'title': '*a" + "?".repeat(100) + "'}}")))
+                .isInstanceOf(SluiceException.class);
+        // Each change of operator nests the query one level deeper.
+        String alternating =
+                "{'simple_query_string': {'fields': ['title'], 'query': '" + "a + b | ".repeat(400) + "c'}}";
+        assertThatThrownBy(() -> INDEX.compile(json(alternating))).hasMessageContaining("deep");
+    }
+
+    @Test
+    void saysWhenItReadTheClock() {
+        assertThat(QueryCompiler.compile(SCHEMA, json("{'query_string': {'query': 'listed:>now'}}"), 0)
+                        .usesNow())
+                .isTrue();
+        assertThat(QueryCompiler.compile(SCHEMA, json("{'range': {'brand': {'gt': 'now'}}}"), 0)
+                        .usesNow())
+                .isFalse();
+    }
+
+    /** Lucene would score both with the statistics of one, and which one differs from JVM to JVM. */
+    @Test
+    void fuzzyWordsThatReachTheSameTermEachScoreAsTheyDoAlone() throws IOException {
+        var index = new MemoryIndex(
+                SCHEMA,
+                Stream.of("care", "card", "card", "card", "core")
+                        .map(word -> json("{'title': '" + word + "'}"))
+                        .toList());
+        String match = "{'match': {'title': {'query': '%s', 'fuzziness': 1}}}";
+        float apart = index.search(json(match.formatted("care"))).get("d0")
+                + index.search(json(match.formatted("core"))).get("d0");
+        assertThat(index.search(json(match.formatted("care core"))).get("d0")).isCloseTo(apart, within(1e-5f));
+    }
+}

@@ -1,0 +1,39 @@
+package io.sluice.rest;
+
+import static io.sluice.compare.Dice.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.json.Json;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IndexExpressionTest {
+    private static final Catalog CATALOG = new Catalog("cluster", 1, new TreeMap<>(), List.of())
+            .with(index("items-1", "{'shop-a': {'search_routing': 'a'}, 'shop-b': {'search_routing': 'b'}}"))
+            .with(index("items-2", "{'shop-a': {'search_routing': 'a'}}"));
+
+    private static IndexMetadata index(String name, String aliases) {
+        return new IndexMetadata(name, name, 0, 1, 0, 1000, Json.object(), Json.object(), 1, json(aliases));
+    }
+
+    /** The routing keys show which aliases led to each index. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            shop-*           | items-1[a, b] items-2[a]
+            shop-*,-shop-b   | items-1[a] items-2[a]
+            items-*,-shop-a  | items-1[] items-2[]
+            shop-*,-items-1  | items-2[a]
+            items-*,-shop-b* | items-2[]
+            """)
+    void anExcludedAliasLeavesTheOtherWaysToItsIndices(String expression, String expected) {
+        assertThat(IndexExpression.of(List.of(expression.split(",", -1))).targets(CATALOG).stream()
+                        .map(target -> target.index().name() + target.searchRouting(List.of()))
+                        .collect(Collectors.joining(" ")))
+                .isEqualTo(expected);
+    }
+}

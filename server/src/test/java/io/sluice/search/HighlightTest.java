@@ -1,0 +1,82 @@
+package io.sluice.search;
+
+import static io.sluice.search.SearchRig.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.search.highlight.Highlighter;
+import io.sluice.search.request.SearchRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.PrefixQuery;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HighlightTest {
+    private static SearchRig rig;
+
+    @BeforeAll
+    static void open(@TempDir Path root) throws IOException {
+        rig = new SearchRig(root, 2);
+        rig.load(
+                "{'title':['A red hat & a red shoe. It is warm. Hats off to red wool.','blue','hat, red'],'brand':'acme co','price':1}");
+    }
+
+    @AfterAll
+    static void close() throws IOException {
+        rig.close();
+    }
+
+    @Test
+    void aHitWithTooManyMatchesIsRefused(@TempDir Path root) throws IOException {
+        try (SearchRig large = new SearchRig(root, 1)) {
+            large.load("{'title':'" + "a ".repeat(60_000) + "'}");
+            JsonNode answer = large.node("client")
+                    .request("search", "", "{'query':{'term':{'title':'a'}},'highlight':{'fields':{'title':{}}}}");
+            assertThat(answer.path("status").asInt()).isEqualTo(400);
+            assertThat(answer.at("/error/reason").asText()).contains("too many matches");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'match_phrase':{'title':'red hat'}} | 'fragment_size':30 | {'title':['A <em>red</em> <em>hat</em> & a red shoe.']}
+            {'match_phrase_prefix':{'title':'red wo'}} | 'fragment_size':30 | {'title':['Hats off to <em>red</em> <em>wool</em>.']}
+            {'match_all':{}} | 'highlight_query':{'bool':{'should':[{'match_phrase':{'title':'wool blue'}},{'match_phrase':{'title':'hat red'}}]}} | {'title':['<em>hat</em>, <em>red</em>']}
+            {'function_score':{'query':{'match':{'title':'blue'}}}} | 'pre_tags':['['],'post_tags':[']'] | {'title':['[blue]']}
+            {'match':{'title':{'query':'shoo','fuzziness':1}}} | 'encoder':'html','fragment_size':0 | {'title':['A red hat &amp; a red <em>shoe</em>.']}
+            {'prefix':{'title':'hat'}} | 'number_of_fragments':0 | {'title':['A red <em>hat</em> & a red shoe. It is warm. <em>Hats</em> off to red wool.','<em>hat</em>, red']}
+            {'match':{'title':'wool'}} | 'fragment_size':5 | {'title':['red <em>wool</em>']}
+            {'match':{'title':'red wool'}} | 'fragment_size':25,'number_of_fragments':1 | {'title':['Hats off to <em>red</em> <em>wool</em>.']}
+            {'bool':{'filter':{'term':{'brand':'acme co'}},'must_not':{'match_phrase':{'title':'blue hat'}}}} | 'order':'score' | {'brand':['<em>acme co</em>']}
+            {'match_all':{}} | 'highlight_query':{'term':{'tags':'blue'}},'require_field_match':false | {'title':['<em>blue</em>']}
+            {'term':{'price':1}} | 'no_match_size':7 | {'title':['A red hat'],'brand':['acme co']}
+            """)
+    void marksWhatTheQueryLooksFor(String query, String options, String expected) {
+        JsonNode answer = rig.node("client")
+                .search("", "{'_source':false,'query':" + query + ",'highlight':{'fields':{'*':{}}," + options + "}}");
+        assertThat(answer.at("/hits/hits/0/highlight")).isEqualTo(json(expected));
+    }
+
+    @Test
+    void aKeywordThatIsTooLongToBeIndexedIsNotMarked() throws IOException {
+        Schema schema = Schema.of(
+                Json.object(), (ObjectNode) json("{'properties':{'tag':{'type':'keyword','ignore_above':3}}}"));
+        var highlighter = new Highlighter(
+                SearchRequest.parse(json("{'highlight':{'fields':{'tag':{}}}}"))
+                        .contents()
+                        .highlights(),
+                schema,
+                _ -> new PrefixQuery(new Term("tag", "re")));
+        JsonNode marked = highlighter.highlight(Json.toBytes(json("{'tag':['reddish','red']}")), () -> {});
+        assertThat(marked).isEqualTo(json("{'tag':['<em>red</em>']}"));
+    }
+}

@@ -1,0 +1,59 @@
+package io.sluice.search;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.id.ShardId;
+import io.sluice.shard.Freshness;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** One node's view of a catalog, which a test can hold back or make old. */
+public final class LaggingCatalog implements CatalogService {
+    private final CatalogService latest;
+    private volatile Catalog heldBack;
+    public volatile long ageMillis;
+
+    public LaggingCatalog(CatalogService latest) {
+        this.latest = latest;
+    }
+
+    /** The node misses every change until it refreshes. */
+    void holdBack() {
+        heldBack = latest.current();
+    }
+
+    @Override
+    public Catalog current() {
+        return Objects.requireNonNullElse(heldBack, latest.current());
+    }
+
+    @Override
+    public Freshness freshness() {
+        return () -> ageMillis;
+    }
+
+    @Override
+    public CompletableFuture<Catalog> refresh() {
+        heldBack = null;
+        return ageMillis > 0 ? CompletableFuture.failedFuture(new IOException("the store is down")) : latest.refresh();
+    }
+
+    @Override
+    public CompletableFuture<Change> update(UnaryOperator<Catalog> change) {
+        return latest.update(change);
+    }
+
+    @Override
+    public CompletableFuture<Void> retire(List<ShardId> deleted) {
+        return latest.retire(deleted);
+    }
+
+    @Override
+    public void onChange(Consumer<Catalog> listener) {
+        latest.onChange(listener);
+    }
+}

@@ -1,0 +1,476 @@
+package io.sluice.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.json.Json;
+import io.sluice.search.PlainSearch.Match;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Random searches between random updates and deletes. Whatever is cached, skipped or merged, the answer must be the plain one. */
+class RandomSearchTest {
+    private static final int SHARDS = 4;
+    private static final int ITEMS = 9_000;
+    private static final List<String> BRANDS =
+            List.of("acme", "bolt", "crown", "dune", "\uFB01ne", "\uD83D\uDE00", "zed");
+
+    @TempDir
+    Path root;
+
+    private Random random;
+    private SearchRig rig;
+
+    /** A sort as a request writes it, and as plain Java does it. */
+    private record Order(String json, Comparator<Match> comparator) {}
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void answersEqualThoseOfAPlainSearch(long seed) throws IOException {
+        random = new Random(seed);
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < ITEMS; id++) rig.shards.get(id % SHARDS).put("" + id, item());
+            // Few enough that each comes back on later checkpoints, when the caches hold its past.
+            List<String> queries = Stream.concat(
+                            Stream.generate(() -> query(2)).limit(10),
+                            Stream.generate(this::narrowQuery).limit(10))
+                    .toList();
+            for (int round = 0; round < 8; round++) {
+                rig.publish();
+                for (String query : queries) check(query);
+                for (int change = 0; change < 150; change++) {
+                    int id = random.nextInt(ITEMS);
+                    if (random.nextInt(3) == 0) rig.shards.get(id % SHARDS).delete("" + id);
+                    else rig.shards.get(id % SHARDS).put("" + id, item());
+                }
+            }
+        }
+    }
+
+    /** The term is too common for a shortlist in the first shard, and rare in the others. */
+    @Test
+    void listedAndScannedShardsShareOneCollector() throws IOException {
+        random = new Random(3);
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < 18_000; id++) {
+                ObjectNode item = (ObjectNode) Json.parse(item().getBytes(StandardCharsets.UTF_8));
+                rig.shards
+                        .get(id < 17_000 ? 0 : id % SHARDS)
+                        .put("" + id, item.put("sold", true).toString());
+            }
+            rig.publish();
+            for (int i = 0; i < 6; i++)
+                check("{'bool':{'must':%s,'filter':{'term':{'sold':true}}}}".formatted(query(0)));
+        }
+    }
+
+    /** Such ranges are checked against values in memory, unless a document has several. */
+    @Test
+    void wordsWithinRangesEqualAPlainSearch() throws IOException {
+        random = new Random(5);
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int round = 0; round < 4; round++) {
+                for (int i = 0; i < ITEMS / 2; i++) {
+                    int id = random.nextInt(ITEMS);
+                    rig.shards.get(id % SHARDS).put("" + id, item());
+                }
+                rig.publish();
+                for (String range : List.of("'price':{'lte':30}", "'weight':{'gt':1}", "'sizes':{'gte':4}")) {
+                    check("{'bool':{'must':%s,'filter':{'range':{%s}}}}".formatted(query(1), range));
+                    check("{'bool':{'must':%s,'filter':[{'range':{%s}},{'range':{'price':{'gt':5}}}]}}"
+                            .formatted(query(0), range));
+                }
+            }
+        }
+    }
+
+    /** Lucene counts a term from its statistics, which it finds by a segment's number in the shard. */
+    @Test
+    void aCommonTermIsCountedInEachShardOfANode() throws IOException {
+        try (SearchRig opened = new SearchRig(root, 2)) {
+            for (int id = 0; id < 17_000; id++) opened.shards.get(0).put("" + id, "{\"sold\":true}");
+            for (int id = 0; id < 18_000; id++) opened.shards.get(1).put("" + id, "{\"sold\":" + (id >= 500) + "}");
+            opened.publish();
+            JsonNode answer =
+                    opened.node("p").request("count", "preference=_primary", "{'query':{'term':{'sold':true}}}");
+            assertThat(answer.path("count").asInt()).isEqualTo(34_500);
+        }
+    }
+
+    /** The comparison with OpenSearch cannot judge this, since OpenSearch skips values here. */
+    @Test
+    void aScaledFloatSortsByItsValue() throws IOException {
+        List<Integer> cents =
+                new ArrayList<>(IntStream.range(-3_000, 3_000).boxed().toList());
+        Collections.shuffle(cents, new Random(4));
+        try (SearchRig opened = new SearchRig(root, 2)) {
+            for (int cost : cents) opened.shards.get(cost & 1).put("" + cost, "{\"cost\":" + cost / 100.0 + "}");
+            opened.shards.getFirst().put("none", "{}");
+            opened.publish();
+            Function<String, List<String>> top = rest ->
+                    SearchRig.ids(opened.node("client").search("", "{'size':3,'track_total_hits':false," + rest + "}"));
+            assertThat(top.apply("'sort':{'cost':'desc'}")).containsExactly("2999", "2998", "2997");
+            assertThat(top.apply("'sort':{'cost':{'missing':'_first'}}")).containsExactly("none", "-3000", "-2999");
+            assertThat(top.apply("'sort':{'cost':'desc'},'search_after':[0.01]"))
+                    .containsExactly("0", "-1", "-2");
+        }
+    }
+
+    private void check(String query) throws IOException {
+        List<Integer> shards = pick(List.of(List.of(0, 1, 2, 3), List.of(0, 1, 2, 3), List.of(0, 2), List.of(1)));
+        String where =
+                "preference=_shards:" + shards.stream().map(String::valueOf).collect(Collectors.joining(","))
+                        + pick(List.of("", "", "|_primary"));
+        List<Match> matches = PlainSearch.matches(rig, shards, SearchRig.json(query));
+        RigNode node = pick(rig.nodes());
+        for (int i = 0; i < 4; i++) checkPage(node, where, query, matches);
+        checkFacets(node, where, query, matches);
+        checkCollapse(node, where, query, matches);
+        checkSearchAfter(node, where, query, matches);
+        checkPointInTime(node, where, query, matches);
+        if (random.nextInt(3) == 0) checkScroll(node, where, query, matches);
+        assertThat(node.request("count", where, "{'query':" + query + "}")
+                        .path("count")
+                        .asInt())
+                .isEqualTo(matches.size());
+    }
+
+    private void checkPage(RigNode node, String where, String query, List<Match> all) {
+        Order order = order();
+        int from = pick(List.of(0, 0, 7, 90));
+        int size = pick(List.of(0, 1, 10, 40));
+        int limit = pick(List.of(0, 50, 1_000, 100_000));
+        boolean unsoldOnly = random.nextInt(4) == 0;
+        float minScore = all.isEmpty() || random.nextInt(4) > 0 ? 0 : pick(all).score();
+        List<Match> matches = all.stream()
+                .filter(match -> match.score() >= minScore
+                        && !(unsoldOnly && match.source().path("sold").asBoolean()))
+                .sorted(order.comparator())
+                .toList();
+        String body = "{'query':%s,'sort':%s,'from':%d,'size':%d,'track_total_hits':%d,'track_scores':true%s%s}"
+                .formatted(
+                        query,
+                        order.json(),
+                        from,
+                        size,
+                        limit,
+                        unsoldOnly ? ",'post_filter':{'term':{'sold':false}}" : "",
+                        minScore > 0 ? ",'min_score':" + minScore : "");
+        List<Match> page = matches.stream().skip(from).limit(size).toList();
+        for (int repeat = 0; repeat < 3; repeat++) {
+            JsonNode hits = node.search(where, body).path("hits");
+            assertThat(hits.at("/total/value").asInt()).as(body).isEqualTo(Math.min(limit, matches.size()));
+            assertThat(hits.at("/total/relation").asText()).as(body).isEqualTo(matches.size() > limit ? "gte" : "eq");
+            assertThat(hits.path("hits")
+                            .valueStream()
+                            .map(hit -> List.of(
+                                    hit.path("_id").asText(), hit.path("_score").floatValue(), hit.path("_source")))
+                            .toList())
+                    .as(body)
+                    .isEqualTo(page.stream()
+                            .map(match -> List.of(match.id(), match.score(), match.source()))
+                            .toList());
+            if (size > 0)
+                assertThat(hits.path("max_score").floatValue())
+                        .as(body)
+                        .isEqualTo(matches.stream()
+                                .map(Match::score)
+                                .max(Float::compare)
+                                .orElse(0f));
+        }
+    }
+
+    private void checkFacets(RigNode node, String where, String query, List<Match> matches) {
+        String body = """
+                {'query':%s,'size':0,'track_total_hits':true,'aggs':{
+                  'tags':{'terms':{'field':'tags','size':5,'shard_size':100,'missing':'none'},'aggs':{
+                    'cheap':{'filter':{'range':{'price':{'lt':20}}}},
+                    'brands':{'cardinality':{'field':'brand'}},
+                    'sizes':{'stats':{'field':'sizes'}},
+                    'bands':{'range':{'field':'sizes','ranges':[{'from':10},{'to':5},{'from':3,'to':12}]}},
+                    'steps':{'histogram':{'field':'sizes','interval':4,'min_doc_count':1}}}}}}""".formatted(query);
+        JsonNode answer = node.search(where, body);
+        Map<String, List<Match>> byTag = new TreeMap<>();
+        for (Match match : matches) {
+            List<String> tags = match.values("tags").stream()
+                    .map(JsonNode::asText)
+                    .distinct()
+                    .toList();
+            for (String tag : tags.isEmpty() ? List.of("none") : tags)
+                byTag.computeIfAbsent(tag, _ -> new ArrayList<>()).add(match);
+        }
+        List<String> top = byTag.keySet().stream()
+                .sorted(Comparator.comparingInt(tag -> -byTag.get(tag).size()))
+                .limit(5)
+                .toList();
+        JsonNode tags = answer.at("/aggregations/tags");
+        assertThat(answer.at("/hits/total/value").asInt()).isEqualTo(matches.size());
+        assertThat(tags.path("buckets")
+                        .valueStream()
+                        .map(bucket -> bucket.path("key").asText())
+                        .toList())
+                .as(body)
+                .isEqualTo(top);
+        assertThat(tags.path("sum_other_doc_count").asInt())
+                .isEqualTo(byTag.keySet().stream()
+                        .filter(tag -> !top.contains(tag))
+                        .mapToInt(tag -> byTag.get(tag).size())
+                        .sum());
+        tags.path("buckets")
+                .forEach(bucket ->
+                        checkBucket(bucket, byTag.get(bucket.path("key").asText())));
+    }
+
+    private static void checkBucket(JsonNode bucket, List<Match> members) {
+        BiFunction<Integer, Integer, Long> withSize = (from, to) -> members.stream()
+                .filter(match -> sizes(match).anyMatch(size -> size >= from && size < to))
+                .count();
+        var sizes = members.stream().flatMapToLong(RandomSearchTest::sizes).summaryStatistics();
+        assertThat(bucket.path("doc_count").asInt()).isEqualTo(members.size());
+        assertThat(bucket.at("/cheap/doc_count").asLong())
+                .isEqualTo(members.stream()
+                        .filter(match -> match.source().path("price").asDouble(20) < 20)
+                        .count());
+        assertThat(bucket.at("/brands/value").asLong())
+                .isEqualTo(members.stream()
+                        .flatMap(match -> match.values("brand").stream())
+                        .distinct()
+                        .count());
+        assertThat(bucket.at("/sizes/count").asLong()).isEqualTo(sizes.getCount());
+        assertThat(bucket.at("/sizes/sum").asLong()).isEqualTo(sizes.getSum());
+        assertThat(bucket.at("/sizes/min").asLong(Long.MAX_VALUE)).isEqualTo(sizes.getMin());
+        assertThat(bucket.at("/bands/buckets")
+                        .valueStream()
+                        .map(band -> band.path("doc_count").asLong()))
+                .containsExactly(withSize.apply(-99, 5), withSize.apply(3, 12), withSize.apply(10, 99));
+        assertThat(bucket.at("/steps/buckets")
+                        .valueStream()
+                        .map(step -> step.path("doc_count").asLong())
+                        .toList())
+                .isEqualTo(IntStream.range(-1, 5)
+                        .mapToObj(step -> withSize.apply(step * 4, step * 4 + 4))
+                        .filter(count -> count > 0)
+                        .toList());
+    }
+
+    private void checkCollapse(RigNode node, String where, String query, List<Match> matches) {
+        Order order = order();
+        Set<JsonNode> seen = new HashSet<>();
+        String body =
+                "{'query':%s,'sort':%s,'from':1,'size':5,'collapse':{'field':'brand'}}".formatted(query, order.json());
+        assertThat(SearchRig.ids(node.search(where, body)))
+                .as(body)
+                .isEqualTo(matches.stream()
+                        .sorted(order.comparator())
+                        .filter(match -> seen.add(match.source().path("brand")))
+                        .skip(1)
+                        .limit(5)
+                        .map(Match::id)
+                        .toList());
+    }
+
+    private void checkSearchAfter(RigNode node, String where, String query, List<Match> matches) {
+        Order order = pick(keys());
+        String body = "{'query':%s,'sort':[%s,'_id']".formatted(query, order.json());
+        assertThat(pageThrough(node, where, body, matches.size()))
+                .as(body)
+                .isEqualTo(matches.stream()
+                        .sorted(order.comparator().thenComparing(Match::id))
+                        .map(Match::id)
+                        .toList());
+    }
+
+    private void checkPointInTime(RigNode node, String where, String query, List<Match> matches) {
+        String id = node.request("create_pit", where + "&keep_alive=1m", "")
+                .path("pit_id")
+                .asText();
+        Order first = pick(keys());
+        Order order = pick(List.of(
+                new Order("'_shard_doc'", (_, _) -> 0), new Order(first.json() + ",'_shard_doc'", first.comparator())));
+        String body = "{'query':%s,'pit':{'id':'%s'},'sort':[%s]".formatted(query, id, order.json());
+        assertThat(pageThrough(node, "", body, matches.size()))
+                .as(body)
+                .isEqualTo(matches.stream()
+                        .sorted(order.comparator())
+                        .map(Match::id)
+                        .toList());
+    }
+
+    private static List<String> pageThrough(RigNode node, String where, String openBody, int expected) {
+        String body = openBody + ",'track_total_hits':false,'size':" + (1 + expected / 5);
+        List<String> seen = new ArrayList<>();
+        JsonNode page = node.search(where, body + "}");
+        while (!SearchRig.ids(page).isEmpty() && seen.size() <= expected) {
+            seen.addAll(SearchRig.ids(page));
+            page = node.search(
+                    where,
+                    body + ",'search_after':"
+                            + page.at("/hits/hits/" + (SearchRig.ids(page).size() - 1) + "/sort") + "}");
+        }
+        return seen;
+    }
+
+    private void checkScroll(RigNode node, String where, String query, List<Match> matches) {
+        Order order = order();
+        String body = "{'query':%s,'sort':%s,'size':%d}".formatted(query, order.json(), 1 + matches.size() / 6);
+        List<String> seen = new ArrayList<>();
+        JsonNode page = node.search(where + "&scroll=1m", body);
+        String id = page.path("_scroll_id").asText();
+        while (!SearchRig.ids(page).isEmpty() && seen.size() <= matches.size()) {
+            seen.addAll(SearchRig.ids(page));
+            page = pick(rig.nodes()).request("scroll", "scroll_id=" + id, "");
+            assertThat(page.at("/hits/total/value").asInt(-1)).as("%s", page).isEqualTo(matches.size());
+        }
+        assertThat(seen)
+                .as(body)
+                .isEqualTo(matches.stream()
+                        .sorted(order.comparator())
+                        .map(Match::id)
+                        .toList());
+        assertThat(node.request("clear_scroll", "scroll_id=" + id, "")
+                        .path("num_freed")
+                        .asInt())
+                .isOne();
+    }
+
+    /** Ties are left to the order of shard and document, in which the plain matches come. */
+    private Order order() {
+        Order first = pick(keys());
+        Order second = pick(keys());
+        return pick(List.of(
+                new Order("[]", Comparator.comparingDouble(Match::score).reversed()),
+                new Order("'_doc'", Comparator.comparingInt(Match::doc)),
+                first,
+                first,
+                new Order(
+                        "[" + first.json() + "," + second.json() + "]",
+                        first.comparator().thenComparing(second.comparator()))));
+    }
+
+    private static List<Order> keys() {
+        Comparator<String> utf8 =
+                Comparator.comparing(text -> text.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+        Function<Match, String> brand = match -> match.source().path("brand").textValue();
+        return List.of(
+                new Order(
+                        "{'_score':'desc'}",
+                        Comparator.comparingDouble(Match::score).reversed()),
+                new Order("{'_score':'asc'}", Comparator.comparingDouble(Match::score)),
+                new Order(
+                        "{'price':'asc'}",
+                        Comparator.comparingDouble(
+                                match -> match.source().path("price").asDouble(1e9))),
+                new Order(
+                        "{'price':{'order':'desc','missing':'_first'}}",
+                        Comparator.comparingDouble(
+                                match -> -match.source().path("price").asDouble(1e9))),
+                new Order("{'weight':{'missing':0.3}}", Comparator.comparingDouble(match ->
+                        (float) match.source().path("weight").asDouble(0.3))),
+                new Order(
+                        "{'sizes':'desc'}",
+                        Comparator.comparingLong(match -> -sizes(match).max().orElse(-99))),
+                new Order(
+                        "{'sizes':{'mode':'sum'}}",
+                        Comparator.comparingLong(match -> match.values("sizes").isEmpty()
+                                ? 999
+                                : sizes(match).sum())),
+                new Order("{'brand':'desc'}", Comparator.comparing(brand, Comparator.nullsLast(utf8.reversed()))),
+                new Order("{'brand':{'missing':'_first'}}", Comparator.comparing(brand, Comparator.nullsFirst(utf8))),
+                new Order(
+                        "{'brand':{'missing':'cat'}}",
+                        Comparator.comparing(
+                                match -> match.source().path("brand").asText("cat"), utf8)),
+                new Order(
+                        "{'sold':'desc'}",
+                        Comparator.comparing(
+                                match -> !match.source().path("sold").asBoolean())),
+                new Order("{'absent':{'unmapped_type':'long'}}", (_, _) -> 0));
+    }
+
+    private static LongStream sizes(Match match) {
+        return match.values("sizes").stream().mapToLong(JsonNode::asLong);
+    }
+
+    private String item() {
+        ObjectNode item =
+                Json.object().put("title", words(1 + random.nextInt(8))).put("sold", random.nextBoolean());
+        if (random.nextInt(10) > 0) item.put("brand", pick(BRANDS));
+        if (random.nextInt(10) > 0) item.put("price", random.nextInt(400) / 4.0);
+        if (random.nextInt(10) > 0) item.put("weight", random.nextInt(10) / 10.0);
+        random.ints(random.nextInt(4), 0, 30)
+                .forEach(tag -> item.withArray("tags").add("t" + tag));
+        random.ints(random.nextInt(4), -4, 20)
+                .forEach(size -> item.withArray("sizes").add(size));
+        return item.toString();
+    }
+
+    private String words(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> "w" + random.nextInt(1 + random.nextInt(60)))
+                .collect(Collectors.joining(" "));
+    }
+
+    private String query(int depth) {
+        return switch (random.nextInt(depth == 0 ? 4 : 9)) {
+            case 0, 1 -> "{'match':{'title':'" + words(1 + random.nextInt(3)) + "'}}";
+            case 2 -> "{'range':{'price':{'gte':%d,'lt':%d}}}".formatted(random.nextInt(40), 40 + random.nextInt(60));
+            case 3 -> "{'terms':{'tags':['t%d','t%d','t3']}}".formatted(random.nextInt(30), random.nextInt(30));
+            case 4 -> "{'match_all':{}}";
+            case 5 -> "{'bool':{'should':[%s,%s]}}".formatted(query(depth - 1), query(depth - 1));
+            case 6 -> "{'bool':{'must':%s,'must_not':%s}}".formatted(query(depth - 1), query(0));
+            default -> "{'bool':{'must':%s,'filter':%s}}".formatted(query(depth - 1), query(depth - 1));
+        };
+    }
+
+    /** One that requires a term, in any of the places where it can, and so is answered from a shortlist. */
+    private String narrowQuery() {
+        String term = pick(List.of(
+                "{'term':{'tags':'t%d'}}".formatted(random.nextInt(31)),
+                "{'term':{'brand':'%s'}}".formatted(pick(BRANDS)),
+                "{'terms':{'tags':['t%d','t1','t2']}}".formatted(random.nextInt(30)),
+                "{'ids':{'values':['%d','%d','7']}}".formatted(random.nextInt(ITEMS), random.nextInt(ITEMS))));
+        String text = pick(List.of(
+                query(1),
+                "{'match':{'title':{'query':'%s','operator':'and'}}}".formatted(words(2)),
+                "{'match_phrase':{'title':'%s'}}".formatted(words(2)),
+                "{'multi_match':{'query':'%s','fields':['title^3','tags']}}".formatted(words(3))));
+        return switch (random.nextInt(8)) {
+            case 0 -> term;
+            case 1 -> "{'bool':{'filter':[%s,%s],'must_not':%s}}".formatted(query(1), term, query(0));
+            case 2 -> "{'bool':{'must':[%s,%s],'should':%s}}".formatted(term, text, query(0));
+            case 3 -> "{'bool':{'should':%s,'filter':%s}}".formatted(text, term);
+            case 4 -> "{'bool':{'must':{'bool':{'must':%s,'filter':%s}},'filter':%s}}".formatted(text, term, query(0));
+            case 5 -> "{'bool':{'must':{'bool':{'must_not':%s}},'filter':{'bool':{'must':%s}}}}".formatted(text, term);
+            default -> "{'bool':{'must':%s,'filter':[{'term':{'sold':true}},%s,%s]}}".formatted(text, term, query(0));
+        };
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

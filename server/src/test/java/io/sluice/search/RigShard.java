@@ -1,0 +1,100 @@
+package io.sluice.search;
+
+import io.sluice.id.CheckpointId;
+import io.sluice.index.IndexResources;
+import io.sluice.index.LuceneStorage;
+import io.sluice.index.ShardView;
+import io.sluice.index.writer.ShardWriter;
+import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.Schema;
+import io.sluice.shard.FakeLink;
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.Snapshot;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.apache.lucene.index.DirectoryReader;
+
+/** A real shard whose checkpoints a test publishes by hand. It counts the views that are open. */
+final class RigShard implements Closeable {
+    private final LuceneStorage storage;
+    private final ShardWriter writer;
+    private final Schema schema;
+    private final AtomicInteger openViews = new AtomicInteger();
+    private long seqNo = -1;
+    private long checkpoint;
+
+    RigShard(Path folder, IndexResources resources, Schema schema) throws IOException {
+        this.schema = schema;
+        this.storage = LuceneStorage.open(folder, resources, damage -> {
+            throw new AssertionError(damage);
+        });
+        this.writer = storage.openWriter(1, null, schema.indexAnalyzer(), new FakeLink());
+        publish();
+    }
+
+    /** Returns the operation's sequence number. */
+    long put(String id, String json) throws IOException {
+        byte[] source = json.getBytes(StandardCharsets.UTF_8);
+        writer.put(id, null, 1, ++seqNo, 1, source, DocumentParser.parseLenient(schema, id, source), false);
+        return seqNo;
+    }
+
+    void delete(String id) throws IOException {
+        seqNo++;
+        writer.delete(id);
+    }
+
+    void publish() throws IOException {
+        ShardWriter.Capture capture = writer.capture();
+        storage.serve(
+                new CheckpointId(1, ++checkpoint),
+                new Snapshot(capture.files(), capture.readerState(), new byte[0], seqNo, 1));
+        storage.keepOnly(capture.files().stream().map(IndexFile::name).collect(Collectors.toSet()));
+        capture.release().run();
+    }
+
+    ShardView acquire() {
+        ShardView view = storage.acquire();
+        openViews.incrementAndGet();
+        return new ShardView() {
+            @Override
+            public CheckpointId checkpoint() {
+                return view.checkpoint();
+            }
+
+            @Override
+            public long maxSeqNo() {
+                return view.maxSeqNo();
+            }
+
+            @Override
+            public DirectoryReader reader() {
+                return view.reader();
+            }
+
+            @Override
+            public void reportReadFailure() {
+                view.reportReadFailure();
+            }
+
+            @Override
+            public void close() {
+                openViews.decrementAndGet();
+                view.close();
+            }
+        };
+    }
+
+    int openViews() {
+        return openViews.get();
+    }
+
+    @Override
+    public void close() throws IOException {
+        storage.close();
+    }
+}

@@ -1,0 +1,134 @@
+package io.sluice.search;
+
+import static io.sluice.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.cluster.Layout;
+import io.sluice.id.ShardId;
+import io.sluice.index.IndexResources;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.write.FakeCatalog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An index named {@code items} on nodes in one process. Node {@code p} has every primary, and {@code client} has no copy. Even
+ * shards have replicas on {@code a1} and {@code a2}, and odd ones on {@code b1} and {@code b2}.
+ */
+final class SearchRig implements Closeable {
+    static final String MAPPINGS = """
+            {"properties": {
+              "title": {"type": "text"}, "brand": {"type": "keyword", "store": true}, "tags": {"type": "keyword"},
+              "price": {"type": "double"}, "weight": {"type": "float"}, "sizes": {"type": "long"},
+              "listed": {"type": "date"}, "sold": {"type": "boolean"},
+              "cost": {"type": "scaled_float", "scaling_factor": 100}}}""";
+
+    final FakeCatalog catalog;
+    final Schema schema;
+    final List<RigShard> shards = new ArrayList<>();
+
+    private final IndexResources resources = new IndexResources();
+    private final Map<String, RigNode> nodes = new LinkedHashMap<>();
+    private final Layout layout = new Layout(1, 1, "p", new TreeMap<>(), new TreeMap<>());
+    private volatile CompletableFuture<Void> nextPublication = new CompletableFuture<>();
+
+    SearchRig(Path root, int shardCount) throws IOException {
+        this(root, shardCount, 2);
+    }
+
+    /** With more groups, the shards take turns among {@code a}, {@code b}, {@code c} and so on. */
+    SearchRig(Path root, int shardCount, int groups) throws IOException {
+        catalog = new FakeCatalog(shardCount, MAPPINGS);
+        schema = Schema.of(catalog.index().settings(), catalog.index().mappings());
+        for (int i = 0; i < shardCount; i++) {
+            shards.add(new RigShard(root.resolve("shard" + i), resources, schema));
+            layout.shards()
+                    .put(
+                            catalog.index().shard(i),
+                            new Layout.Assignment("p", 0, false, replicas(i % groups), List.of()));
+        }
+        List<String> names = new ArrayList<>(List.of("client", "p"));
+        for (int group = 0; group < groups; group++) names.addAll(replicas(group));
+        for (String name : names) {
+            layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false));
+            nodes.put(name, new RigNode(name, this));
+        }
+    }
+
+    private static List<String> replicas(int group) {
+        return List.of((char) ('a' + group) + "1", (char) ('a' + group) + "2");
+    }
+
+    static JsonNode json(String singleQuoted) {
+        return Json.parse(singleQuoted.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }
+
+    static void assertFails(JsonNode answer, int status, String... words) {
+        assertThat(answer.path("status").asInt()).as("%s", answer).isEqualTo(status);
+        assertThat(answer.path("error").toString()).contains(words);
+    }
+
+    static List<String> ids(JsonNode answer) {
+        return answer.at("/hits/hits")
+                .valueStream()
+                .map(hit -> hit.path("_id").asText())
+                .toList();
+    }
+
+    /** Puts document {@code i} in shard {@code i} modulo their number, with {@code i} as its id, and publishes. */
+    void load(String... singleQuoted) throws IOException {
+        for (int i = 0; i < singleQuoted.length; i++)
+            shards.get(i % shards.size()).put("" + i, singleQuoted[i].replace('\'', '"'));
+        publish();
+    }
+
+    void publish() throws IOException {
+        for (RigShard shard : shards) shard.publish();
+        CompletableFuture<Void> done = nextPublication;
+        nextPublication = new CompletableFuture<>();
+        done.complete(null);
+    }
+
+    CompletableFuture<Void> nextPublication() {
+        return nextPublication;
+    }
+
+    RigNode node(String name) {
+        return nodes.get(name);
+    }
+
+    List<RigNode> nodes() {
+        return List.copyOf(nodes.values());
+    }
+
+    RigShard shard(ShardId id) {
+        return shards.get(id.number());
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    void awaitNoOpenView() {
+        eventually(() -> assertThat(shards).allMatch(shard -> shard.openViews() == 0, "has no open view"));
+    }
+
+    /** Fails if a search has leaked a view. */
+    @Override
+    public void close() throws IOException {
+        nodes.values().forEach(RigNode::close);
+        awaitNoOpenView();
+        for (RigShard shard : shards) shard.close();
+        resources.close();
+    }
+}

@@ -1,0 +1,48 @@
+package io.sluice.search.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sluice.id.CheckpointId;
+import io.sluice.search.lucene.LuceneSearch.Result;
+import io.sluice.search.message.Findings;
+import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.request.SearchBody;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ResultsTest {
+    private final Results results = new Results(1 << 20, new SimpleMeterRegistry());
+    private final List<CompletableFuture<Result>> searches = new ArrayList<>();
+
+    private CompletableFuture<Findings> ask(long checkpoint) {
+        return results.get(
+                new Results.Question(new SearchBody(new byte[0]), Share.WHOLE, 0, List.of()),
+                List.of(new CheckpointId(1, checkpoint)),
+                () -> {
+                    searches.add(new CompletableFuture<>());
+                    return searches.getLast();
+                });
+    }
+
+    @Test
+    void searchesShareWorkOnlyOnTheSameCheckpoint() {
+        CompletableFuture<Findings> first = ask(1);
+        CompletableFuture<Findings> joined = ask(1);
+        first.cancel(false);
+        searches.getFirst().complete(new Result(Findings.NONE, true));
+        assertThat(joined).isCompletedWithValue(Findings.NONE);
+        assertThat(ask(1)).isCompletedWithValue(Findings.NONE);
+        assertThat(ask(2)).isNotDone();
+        assertThat(searches).hasSize(2);
+    }
+
+    @Test
+    void theLastCallerToLeaveCancelsTheWork() {
+        List.of(ask(1), ask(1)).forEach(caller -> caller.cancel(false));
+        assertThat(searches.getFirst()).isCancelled();
+        assertThat(ask(1)).isNotDone();
+    }
+}

@@ -1,0 +1,163 @@
+package io.sluice.sim;
+
+import io.sluice.blob.Bucket;
+import io.sluice.cluster.FakeView;
+import io.sluice.id.ShardId;
+import io.sluice.replication.Replication;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.Primary;
+import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.ShardHost;
+import io.sluice.shard.ShardStorage;
+import io.sluice.shard.Snapshot;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A machine: its disk, and the production replication code of the process that now runs on it. */
+final class SimNode {
+    /** What a run's nodes are configured with. The sizes are tiny, so that small files take the paths of large ones. */
+    record Settings(long refreshMillis, long graceMillis, long packBytes, long partBytes) {}
+
+    private final World world;
+    private final String name;
+    private final Settings settings;
+    private final SimBucket bucket;
+    private final SimNetwork network;
+    private final Promises promises;
+    private final Predicate<ShardId> deleted;
+    private final SimStore.Faults storeFaults = new SimStore.Faults();
+    private SortedMap<ShardId, ModelStorage.Folder> disk = new TreeMap<>();
+    private SortedMap<ShardId, ModelStorage.Folder> backup = new TreeMap<>();
+    private long diskFullUntil;
+    private Run run;
+
+    SimNode(
+            World world,
+            String name,
+            Settings settings,
+            SimBucket bucket,
+            SimNetwork network,
+            Promises promises,
+            Predicate<ShardId> deleted) {
+        this.world = world;
+        this.name = name;
+        this.settings = settings;
+        this.bucket = bucket;
+        this.network = network;
+        this.promises = promises;
+        this.deleted = deleted;
+        this.run = new Run();
+    }
+
+    String name() {
+        return name;
+    }
+
+    Run run() {
+        return run;
+    }
+
+    SimStore.Faults storeFaults() {
+        return storeFaults;
+    }
+
+    int filesOnDisk(ShardId shard) {
+        return disk.get(shard).files().size() + disk.get(shard).partial().size();
+    }
+
+    void fillDisk(long millis) {
+        diskFullUntil = world.now() + millis;
+    }
+
+    /** A file goes bad under the running process. The index deletes it, fails its writer and has the copy reopened. */
+    void damageFile() {
+        Run now = run;
+        now.fibers.start(() -> {
+            List<ShardId> open = disk.keySet().stream()
+                    .filter(shard -> now.storages.containsKey(shard) && now.replication.copy(shard) != null)
+                    .toList();
+            if (open.isEmpty()) return;
+            ShardId shard = world.pick(open);
+            disk.get(shard).files().pollLastEntry();
+            ModelPrimary primary = now.primaries.get(shard);
+            if (primary != null) primary.link().fail(new IOException("a file is damaged"));
+            now.replication.reopen(shard);
+        });
+    }
+
+    /** Starts a dead node again on its own disk, an empty one, or the one that it had at its previous restart. */
+    void restart() {
+        if (!run.fibers.dead()) return;
+        SortedMap<ShardId, ModelStorage.Folder> older = backup;
+        backup = new TreeMap<>();
+        disk.forEach((shard, folder) -> backup.put(shard, folder.crowdedCopy()));
+        disk = world.pick(List.of(disk, disk, older, new TreeMap<>()));
+        run = new Run();
+    }
+
+    /** One process. */
+    final class Run implements ShardHost {
+        final SimFibers fibers = new SimFibers(world);
+        final FakeView view = new FakeView(name);
+        final SimStore store = new SimStore(world, bucket, fibers, storeFaults);
+        final SortedMap<ShardId, ModelPrimary> primaries = new TreeMap<>();
+        final NodeContext context = new NodeContext(
+                fibers,
+                new Bucket(fibers, _ -> store, settings.partBytes()),
+                network.connect(name, fibers),
+                view,
+                this,
+                settings.graceMillis(),
+                settings.packBytes(),
+                () -> {});
+        final Replication replication = new Replication(context);
+        private final Map<ShardId, ModelStorage> storages = new HashMap<>();
+
+        Run() {
+            context.bucket().budget().setShare(30);
+            fibers.start(replication::start);
+        }
+
+        @Override
+        public ShardStorage open(ShardId shard) {
+            ModelStorage storage = new ModelStorage(
+                    disk.computeIfAbsent(shard, _ -> new ModelStorage.Folder()),
+                    () -> world.now() < diskFullUntil,
+                    (id, operations) -> promises.onServe(shard, id, operations));
+            storages.put(shard, storage);
+            return storage;
+        }
+
+        @Override
+        public void requireMapping(ShardId shard, long mappingVersion) {
+            if (isDeleted(shard)) throw new CancellationException("the index of " + shard + " is deleted");
+        }
+
+        @Override
+        public boolean isDeleted(ShardId shard) {
+            return deleted.test(shard);
+        }
+
+        @Override
+        public Primary promote(
+                ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
+                throws IOException {
+            requireMapping(shard, 0);
+            ModelPrimary primary = new ModelPrimary(storages.get(shard), term, base, records, link);
+            primaries.put(shard, primary);
+            return primary;
+        }
+
+        @Override
+        public long refreshIntervalMillis(ShardId shard) {
+            return settings.refreshMillis();
+        }
+    }
+}

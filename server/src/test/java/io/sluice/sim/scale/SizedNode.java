@@ -1,0 +1,134 @@
+package io.sluice.sim.scale;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.ConditionalWriteCheck;
+import io.sluice.blob.Priority;
+import io.sluice.catalog.BucketCatalog;
+import io.sluice.cluster.FakeView;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.id.ShardId;
+import io.sluice.replication.Replication;
+import io.sluice.replication.cleanup.Janitor;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.Primary;
+import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.ShardHost;
+import io.sluice.shard.ShardStorage;
+import io.sluice.shard.Snapshot;
+import io.sluice.sim.SimFibers;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process, put together as a real node is, with the production defaults. */
+final class SizedNode implements ShardHost {
+    private static final long GRACE_MILLIS = 60_000;
+    private static final long REFRESH_MILLIS = 1_000;
+
+    final String name;
+    final SimFibers fibers;
+    final FakeView view;
+    final Map<ShardId, SizedStorage> storages = new HashMap<>();
+    final Map<ShardId, SizedPrimary> primaries = new HashMap<>();
+
+    private final Map<ShardId, Set<String>> disk;
+    private final Consumer<ShardId> onServe;
+    private final Hollow hollow = new Hollow();
+    private final NodeContext context;
+    private final Replication replication;
+
+    SizedNode(
+            Site site,
+            String name,
+            Map<ShardId, Set<String>> disk,
+            Consumer<ShardId> onServe,
+            Consumer<SizedNode> onNews) {
+        this.name = name;
+        this.disk = disk;
+        this.onServe = onServe;
+        fibers = new SimFibers(site.world());
+        view = new FakeView(name);
+        BlobStore store = new StandardStore(site, fibers, hollow);
+        context = new NodeContext(
+                fibers,
+                new Bucket(fibers, _ -> store, Bucket.PART_BYTES),
+                site.network().connect(name, fibers),
+                view,
+                this,
+                GRACE_MILLIS,
+                NodeContext.PACK_BYTES,
+                () -> onNews.accept(this));
+        replication = new Replication(context);
+    }
+
+    /** The callback runs once the node could join the cluster. */
+    void start(Runnable join) {
+        fibers.start(() -> {
+            BucketCatalog catalog = new BucketCatalog(fibers, context.bucket());
+            ConditionalWriteCheck.run(context.bucket().requests(Priority.URGENT, () -> true));
+            replication.start();
+            fibers.start(this::tendBucket);
+            join.run();
+            catalog.keepFresh();
+        });
+    }
+
+    void setShare(double requestsPerSecond) {
+        context.bucket().budget().setShare(requestsPerSecond);
+    }
+
+    NodeStatus status() {
+        return new NodeStatus(
+                context.bucket().health().failingMillis(),
+                0,
+                0,
+                0,
+                0,
+                List.copyOf(disk.keySet()),
+                replication.copies(),
+                replication.primaries(),
+                NodeStatus.WARM,
+                false);
+    }
+
+    @Override
+    public ShardStorage open(ShardId shard) {
+        var storage = new SizedStorage(
+                disk.computeIfAbsent(shard, _ -> new HashSet<>()), hollow, () -> onServe.accept(shard));
+        storages.put(shard, storage);
+        return storage;
+    }
+
+    @Override
+    public void requireMapping(ShardId shard, long mappingVersion) {}
+
+    @Override
+    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link) {
+        var primary = new SizedPrimary(fibers.random(), storages.get(shard), term, base, records, link);
+        primaries.put(shard, primary);
+        return primary;
+    }
+
+    @Override
+    public boolean isDeleted(ShardId shard) {
+        return false;
+    }
+
+    @Override
+    public long refreshIntervalMillis(ShardId shard) {
+        return REFRESH_MILLIS;
+    }
+
+    private void tendBucket() {
+        Janitor janitor = new Janitor(context);
+        while (true) {
+            fibers.sleep(GRACE_MILLIS);
+            if (view.layout().controller().equals(name)) janitor.sweep(_ -> true);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.sluice.write;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.id.ShardId;
+import io.sluice.json.Json;
+import io.sluice.shard.Freshness;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** A catalog in memory, with one index. */
+public final class FakeCatalog implements CatalogService {
+    private volatile Catalog current;
+
+    public FakeCatalog(int shards, String mappings) {
+        IndexMetadata index =
+                new IndexMetadata("items", "u1", 0, shards, 0, 1000, Json.object(), parse(mappings), 1, Json.object());
+        current = new Catalog("cluster", 1, new TreeMap<>(), List.of()).with(index);
+    }
+
+    public IndexMetadata index() {
+        return Objects.requireNonNull(current.byUuid("u1"));
+    }
+
+    public void replaceMappings(String mappings) {
+        current = current.with(index().withMappings(parse(mappings)));
+    }
+
+    private static ObjectNode parse(String json) {
+        return (ObjectNode) Json.parse(json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public Catalog current() {
+        return current;
+    }
+
+    @Override
+    public Freshness freshness() {
+        return () -> 0;
+    }
+
+    @Override
+    public CompletableFuture<Catalog> refresh() {
+        return CompletableFuture.completedFuture(current);
+    }
+
+    @Override
+    public synchronized CompletableFuture<Change> update(UnaryOperator<Catalog> change) {
+        current = change.apply(current);
+        return CompletableFuture.completedFuture(new Change(true));
+    }
+
+    @Override
+    public CompletableFuture<Void> retire(List<ShardId> deleted) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void onChange(Consumer<Catalog> listener) {}
+}

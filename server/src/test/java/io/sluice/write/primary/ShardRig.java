@@ -1,0 +1,115 @@
+package io.sluice.write.primary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.id.CheckpointId;
+import io.sluice.index.IndexResources;
+import io.sluice.index.LuceneStorage;
+import io.sluice.mapping.Schemas;
+import io.sluice.shard.FakeLink;
+import io.sluice.shard.Primary;
+import io.sluice.shard.Snapshot;
+import io.sluice.write.FakeCatalog;
+import io.sluice.write.Operation;
+import io.sluice.write.Operations;
+import io.sluice.write.message.Envelope;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.Stamp;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One shard on real Lucene, with a clock and a log that the test controls. Requests run on the calling thread. */
+final class ShardRig implements AutoCloseable {
+    final FakeCatalog catalog;
+    final LuceneStorage storage;
+    private final IndexResources resources = new IndexResources();
+    final Mappings mappings;
+    private final PrimaryMemory memory;
+
+    FakeLink link = new FakeLink();
+    PrimaryShard primary;
+    long nowMillis;
+    long term;
+    private ShardQueue queue;
+    private Primary.@Nullable Capture published;
+    private long checkpoints;
+    private long stamps;
+
+    ShardRig(Path folder, String mappingsJson, long heapBytes) throws IOException {
+        catalog = new FakeCatalog(1, mappingsJson.replace('\'', '"'));
+        mappings = new Mappings(catalog, new Schemas(catalog), "u1");
+        memory = new PrimaryMemory(heapBytes);
+        storage = LuceneStorage.open(folder, resources, _ -> {});
+        promote(List.of());
+    }
+
+    private void promote(List<byte[]> records) throws IOException {
+        link = new FakeLink();
+        primary = PrimaryShard.open(
+                ++term,
+                storage,
+                published == null ? null : published.snapshot(),
+                records,
+                link,
+                new PrimaryShard.Host(mappings, memory, () -> nowMillis, _ -> {}));
+        queue = new ShardQueue(primary, mappings, new ShardQueue.Pools(Runnable::run, Runnable::run, Runnable::run));
+        publish();
+        primary.start();
+    }
+
+    Snapshot publish() throws IOException {
+        Primary.Capture capture = primary.capture();
+        storage.serve(new CheckpointId(term, ++checkpoints), capture.snapshot());
+        if (published != null) published.release().run();
+        published = capture;
+        return capture.snapshot();
+    }
+
+    /** The next primary is given the term's whole log, of which the last checkpoint holds the start. */
+    void failOver() throws IOException {
+        assertThat(link.failures).isEmpty();
+        link.seal();
+        primary.close();
+        promote(link.records);
+    }
+
+    void pass(long millis) {
+        nowMillis += millis;
+        queue.expire();
+    }
+
+    CompletableFuture<ShardReply> send(ShardRequest request, boolean inDoubt) {
+        return queue.handle(new Envelope(catalog.index().shard(0), inDoubt, 0, request));
+    }
+
+    ShardRequest.Writes batch(Operation... operations) {
+        stamps++;
+        return new ShardRequest.Writes(new Stamp(1, stamps, stamps), 1, List.of(operations));
+    }
+
+    List<String> write(Operation... operations) {
+        return outcomes(send(batch(operations), false));
+    }
+
+    String get(String id) {
+        return outcomes(send(new ShardRequest.Reads(List.of(Operations.get(id))), false))
+                .getFirst();
+    }
+
+    static List<String> outcomes(CompletableFuture<ShardReply> reply) {
+        assertThat(reply).isDone();
+        assertThat(reply.join()).isInstanceOf(ShardReply.Done.class);
+        return Operations.describe(((ShardReply.Done) reply.join()).outcomes());
+    }
+
+    @Override
+    public void close() throws IOException {
+        primary.close();
+        storage.close();
+        resources.close();
+    }
+}

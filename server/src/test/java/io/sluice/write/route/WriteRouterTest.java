@@ -1,0 +1,273 @@
+package io.sluice.write.route;
+
+import static io.sluice.write.Operations.index;
+import static io.sluice.write.Operations.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.binary.Decoder;
+import io.sluice.cluster.FakeView;
+import io.sluice.cluster.Layout;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.index.IndexResources;
+import io.sluice.index.LuceneStorage;
+import io.sluice.mapping.Schemas;
+import io.sluice.shard.FakeLink;
+import io.sluice.shard.Primary;
+import io.sluice.transport.Transport;
+import io.sluice.transport.UnreachableException;
+import io.sluice.write.Condition;
+import io.sluice.write.FakeCatalog;
+import io.sluice.write.Operation;
+import io.sluice.write.Operations;
+import io.sluice.write.Outcome;
+import io.sluice.write.message.Envelope;
+import io.sluice.write.primary.Primaries;
+import io.sluice.write.route.WriteRouter.Refresh;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A router and the primaries of two nodes, joined by a network that the test controls. */
+@Timeout(60)
+class WriteRouterTest {
+    private final FakeCatalog catalog = new FakeCatalog(1, "{}");
+    private final ShardId shard = catalog.index().shard(0);
+    private final IndexResources resources = new IndexResources();
+    private final List<FakeView> views = new ArrayList<>();
+    private final Map<String, Transport.Handler> handlers = new HashMap<>();
+    private final Map<String, Primaries> nodes = new HashMap<>();
+    private final AtomicInteger repliesToLose = new AtomicInteger();
+    private final AtomicInteger calls = new AtomicInteger();
+    private long layouts;
+    private WriteRouter router;
+    private LuceneStorage storage;
+    private Primary primary;
+    private FakeLink link = new FakeLink();
+    private long term;
+
+    private final class Network implements Transport {
+        private final String name;
+
+        Network(String name) {
+            this.name = name;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
+            calls.incrementAndGet();
+            return Objects.requireNonNull(handlers.get(node))
+                    .handle(name, request)
+                    .thenApply(reply -> {
+                        if (repliesToLose.getAndDecrement() > 0) throw new UnreachableException("closed", false);
+                        return reply;
+                    });
+        }
+
+        @Override
+        public void register(Action action, Handler handler) {
+            handlers.put(name, handler);
+        }
+    }
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        for (String name : List.of("a", "b"))
+            nodes.put(name, new Primaries(catalog, new Schemas(catalog), viewOf(name), new Network(name)));
+        router = new WriteRouter(catalog, viewOf("router"), new Network("router"));
+        storage = LuceneStorage.open(folder, resources, _ -> {});
+        assign("a");
+        promote("a");
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        router.close();
+        primary.close();
+        nodes.values().forEach(Primaries::close);
+        storage.close();
+        resources.close();
+    }
+
+    private FakeView viewOf(String node) {
+        views.add(new FakeView(node));
+        return views.getLast();
+    }
+
+    private void assign(@Nullable String node) {
+        Layout layout = new Layout(
+                1,
+                ++layouts,
+                "a",
+                new TreeMap<>(),
+                new TreeMap<>(Map.of(shard, new Layout.Assignment(node, 0, false, List.of(), List.of()))));
+        views.forEach(view -> view.accept(layout));
+    }
+
+    /** Starts from nothing and replays the one term before, whose primary is never told. */
+    private void promote(String node) throws IOException {
+        List<byte[]> records = link.records;
+        link = new FakeLink();
+        primary = Objects.requireNonNull(nodes.get(node)).promote(shard, storage, ++term, null, records, link);
+        primary.start();
+    }
+
+    private CompletableFuture<List<Outcome>> send(Refresh refresh, Duration hold, Operation... operations) {
+        return router.execute(
+                        Stream.of(operations)
+                                .map(operation -> WriteRouter.Item.of(catalog.index(), operation))
+                                .toList(),
+                        refresh,
+                        hold)
+                .thenApply(WriteRouter.Results::outcomes);
+    }
+
+    private CompletableFuture<List<String>> send(Operation... operations) {
+        return send(Refresh.NO, WriteRouter.MAX_WAIT, operations).thenApply(Operations::describe);
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) Thread.sleep(5);
+    }
+
+    @Test
+    void aWriteWhoseRepliesAreLostIsAppliedOnce() {
+        repliesToLose.set(3);
+        assertThat(send(index("x", "{}")).join()).containsExactly("CREATED v1 s0 t1");
+        assertThat(calls).hasValue(4);
+        assertThat(link.records).hasSize(1);
+    }
+
+    @Test
+    void aWriteLeavesASilentPrimaryAndWaitsForTheNext() throws Exception {
+        link.hold();
+        CompletableFuture<List<String>> write = send(index("x", "{}", Condition.ABSENT));
+        await(() -> !link.records.isEmpty());
+        assign("b");
+        await(() -> calls.get() >= 2);
+        assertThat(write).isNotDone();
+        promote("b");
+        assertThat(write.join()).containsExactly("CREATED v1 s0 t1");
+        assertThat(link.records).isEmpty();
+    }
+
+    @Test
+    void aLaterAttemptSaysHowLongTheWriteHasWaited() throws Exception {
+        List<Long> waits = new CopyOnWriteArrayList<>();
+        Transport.Handler primaries = handlers.get("a");
+        handlers.put("a", (from, request) -> {
+            new Decoder(request).list(Envelope::readFrom).forEach(envelope -> waits.add(envelope.waitedMillis()));
+            return primaries.handle(from, request);
+        });
+        assign(null);
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        Thread.sleep(200);
+        assign("a");
+        write.join();
+        assertThat(waits.getFirst()).isGreaterThanOrEqualTo(200);
+    }
+
+    @Test
+    void overloadIsA429OnlyIfNoAttemptIsInDoubt() throws Exception {
+        link.full = true;
+        assertThat(send(index("x", "{}")).join()).containsExactly("failed 429");
+        repliesToLose.set(1);
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        await(() -> calls.get() >= 5);
+        assertThat(write).isNotDone();
+        link.full = false;
+        assertThat(write.join()).containsExactly("CREATED v1 s0 t1");
+    }
+
+    @Test
+    void a503SaysWhetherTheWriteMayHaveBeenSaved() throws Exception {
+        assign(null);
+        assertThat(reason(send(Refresh.NO, Duration.ofMillis(30), index("x", "{}"))))
+                .contains("[items][0]", "was not saved");
+        assign("a");
+        link.hold();
+        CompletableFuture<List<Outcome>> write = send(Refresh.NO, Duration.ofMillis(30), index("x", "{}"));
+        await(() -> !link.records.isEmpty());
+        router.close();
+        assertThat(reason(write)).contains("may have been saved");
+    }
+
+    private static String reason(CompletableFuture<List<Outcome>> write) {
+        SluiceException cause = ((Outcome.Failed) write.join().getFirst()).cause();
+        assertThat(cause.type()).isEqualTo("unavailable_shards_exception");
+        return cause.reason();
+    }
+
+    @Test
+    void waitingForVisibilityMovesToTheNextPrimary() throws Exception {
+        link.visible = new CompletableFuture<>();
+        CompletableFuture<List<Outcome>> write = send(Refresh.WAIT_FOR, WriteRouter.MAX_WAIT, index("x", "{}"));
+        await(() -> !link.awaited.isEmpty());
+        assertThat(write).isNotDone();
+        promote("b");
+        assign("b");
+        assertThat(Operations.describe(write.join())).containsExactly("CREATED v1 s0 t1");
+        assertThat(link.awaited).containsExactly(0L);
+    }
+
+    @Test
+    void aHeldWriteIsNotResentInOneCallWithASlowerRequest() throws Exception {
+        link.visible = new CompletableFuture<>();
+        CompletableFuture<Void> refresh = router.refresh(List.of(catalog.index()));
+        link.hold();
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        await(() -> !link.records.isEmpty());
+        promote("b");
+        link.visible = new CompletableFuture<>();
+        assign("b");
+        assertThat(write.get(30, TimeUnit.SECONDS)).containsExactly("CREATED v1 s0 t1");
+        assertThat(refresh).isNotDone();
+    }
+
+    @Test
+    void aLargeRequestIsSplitAndKeepsItsOrder() {
+        Operation[] operations = IntStream.range(0, 4000)
+                .mapToObj(i -> i == 0 ? index("x", "{'n':0}") : update("x", "{'n':" + i + "}"))
+                .toArray(Operation[]::new);
+        assertThat(send(operations).join()).hasSize(4000).last().isEqualTo("UPDATED v4000 s3999 t1");
+        assertThat(link.records).hasSizeGreaterThan(1);
+        assertThat(send(Operations.get("x")).join()).containsExactly("v4000 s3999 t1 {'n':3999}");
+    }
+
+    @Test
+    void aWriteToADeletedIndexStopsWaiting() {
+        assign(null);
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        catalog.update(current -> current.without(catalog.index())).join();
+        assertThat(write.join()).containsExactly("failed 404");
+    }
+
+    @Test
+    void aWriteInDoubtIsNoClientErrorWhenItsIndexIsDeleted() throws Exception {
+        link.hold();
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        await(() -> !link.records.isEmpty());
+        assign(null);
+        catalog.update(current -> current.without(catalog.index())).join();
+        assertThat(write.join()).containsExactly("failed 503");
+    }
+}

@@ -1,8 +1,0 @@
-package io.sluice.common;
-
-/** Bytes that are not what their format, length or checksum says. */
-public final class CorruptDataException extends RuntimeException {
-    public CorruptDataException(String message) {
-        super(message);
-    }
-}

@@ -1,4 +1,0 @@
-package io.sluice.store.disk;
-
-/** One synced request body. */
-public record DataFile(String name, long length, String etag) {}

@@ -1,0 +1,167 @@
+package io.sluice.teststore;
+
+import io.sluice.blob.s3.S3Settings;
+import io.sluice.teststore.fault.Fate;
+import io.sluice.teststore.fault.Fate.Mishap;
+import io.sluice.teststore.fault.FaultInjector;
+import io.sluice.teststore.protocol.Authenticator;
+import io.sluice.teststore.protocol.Exchange;
+import io.sluice.teststore.protocol.Pacer;
+import io.sluice.teststore.protocol.Reply;
+import io.sluice.teststore.protocol.S3Error;
+import io.sluice.teststore.protocol.S3Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes one S3 request through its fate. */
+final class S3Handler {
+    private static final Logger LOG = LoggerFactory.getLogger(S3Handler.class);
+    private static final int MAX_REQUESTS_UNDER_WAY = 10_000;
+
+    private final Operations operations;
+    private final FaultInjector faults;
+    private final Statistics statistics;
+    private final @Nullable Authenticator authenticator;
+    private final String partition;
+    private final Semaphore underWay = new Semaphore(MAX_REQUESTS_UNDER_WAY);
+
+    S3Handler(
+            Operations operations,
+            FaultInjector faults,
+            Statistics statistics,
+            @Nullable Authenticator authenticator,
+            String partition) {
+        this.operations = operations;
+        this.faults = faults;
+        this.statistics = statistics;
+        this.authenticator = authenticator;
+        this.partition = partition;
+    }
+
+    void handle(Exchange exchange) throws IOException, InterruptedException {
+        S3Request request;
+        List<String> keys;
+        try {
+            if (authenticator != null) authenticator.verify(exchange);
+            requireRightPartition(exchange);
+            request = S3Request.read(exchange);
+            keys = request.keys();
+        } catch (S3Error invalid) {
+            statistics.countInvalid();
+            exchange.send(Reply.of(invalid));
+            return;
+        }
+        String method = request.operation().method();
+        Statistics.Tally tally = statistics.count(request.client(), method, keys.getFirst(), exchange.contentLength());
+        exchange.countBytesSent(tally.bytesOut()::add);
+        if (!underWay.tryAcquire()) {
+            throttle(exchange, tally);
+            return;
+        }
+        try {
+            Fate fate =
+                    faults.decide(request.client(), method, request.operation().isWrite(), keys);
+            switch (fate.mishap()) {
+                case REFUSED -> exchange.hangUp();
+                case BLACKHOLED -> {
+                    awaitAny(fate.rulesReplaced(), exchange.connectionClosed());
+                    exchange.hangUp();
+                }
+                case THROTTLED -> throttle(exchange, tally);
+                default -> serve(request, fate);
+            }
+        } finally {
+            underWay.release();
+        }
+    }
+
+    private void serve(S3Request request, Fate fate) throws IOException, InterruptedException {
+        Exchange exchange = request.exchange();
+        try (Reply reply = execute(request, fate)) {
+            switch (fate.mishap()) {
+                case LOST_REPLY, LATE_WRITE -> exchange.hangUp();
+                case CUT_BODY ->
+                    exchange.send(
+                            reply, (long) (reply.length() * fate.keptFraction()), new Pacer(fate.bytesPerSecond()));
+                default -> exchange.send(reply, reply.length(), new Pacer(fate.bytesPerSecond()));
+            }
+        }
+    }
+
+    private Reply execute(S3Request request, Fate fate) throws IOException, InterruptedException {
+        Operations.Effect effect = prepare(request, fate);
+        if (fate.held()) {
+            Statistics.Held held = statistics.hold(request);
+            awaitAny(fate.rulesReplaced());
+            statistics.release(held);
+        }
+        if (fate.mishap() == Mishap.LATE_WRITE) {
+            request.exchange().hangUp();
+            Thread.sleep(fate.lateBy());
+        }
+        // The effect falls inside the latency, so that a reply can be overtaken and the disk's own time is not added.
+        long replyAtNanos = System.nanoTime() + fate.latency().toNanos();
+        Thread.sleep(fate.latency().dividedBy(3));
+        Reply reply = apply(effect);
+        Thread.sleep(Duration.ofNanos(replyAtNanos - System.nanoTime()));
+        return reply;
+    }
+
+    private Operations.Effect prepare(S3Request request, Fate fate) throws Exchange.ClientGoneException {
+        try {
+            return fate.mishap() == Mishap.ERROR
+                    ? operations.prepareFailure(request)
+                    : operations.prepare(request, fate);
+        } catch (Exchange.ClientGoneException e) {
+            throw e;
+        } catch (IOException | S3Error e) {
+            return () -> replyTo(e);
+        }
+    }
+
+    private static Reply apply(Operations.Effect effect) {
+        try {
+            return effect.apply();
+        } catch (IOException | S3Error e) {
+            return replyTo(e);
+        }
+    }
+
+    private static Reply replyTo(Exception failure) {
+        if (failure instanceof S3Error refusal) return Reply.of(refusal);
+        LOG.error("the disk failed: {}", failure.toString());
+        return Reply.of(S3Error.internal("The store's disk failed."));
+    }
+
+    private void requireRightPartition(Exchange exchange) {
+        String expected = Objects.requireNonNullElse(exchange.header(S3Settings.PARTITION_HEADER), "0/1");
+        if (!expected.equals(partition)) {
+            throw new S3Error(
+                    400,
+                    "WrongPartition",
+                    "This is member " + partition
+                            + " of its group. --store-url must list every member, in the order of --group.");
+        }
+    }
+
+    private static void throttle(Exchange exchange, Statistics.Tally tally) throws IOException {
+        tally.throttled().increment();
+        exchange.send(Reply.of(S3Error.slowDown()));
+    }
+
+    private static void awaitAny(CompletableFuture<?>... events) throws InterruptedException {
+        try {
+            CompletableFuture.anyOf(events).get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}
