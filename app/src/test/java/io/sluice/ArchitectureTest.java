@@ -73,7 +73,7 @@ final class ArchitectureTest {
 
     @Test
     void packagesHaveNoCycles() {
-        for (String parent : List.of("", "cluster.", "index.", "replication.", "write.", "rest.admin."))
+        for (String parent : List.of("", "cluster.", "index.", "replication.", "write.", "search.", "rest.admin."))
             slices().matching("io.sluice." + parent + "(*)..")
                     .should()
                     .beFreeOfCycles()

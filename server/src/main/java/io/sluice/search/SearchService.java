@@ -13,7 +13,7 @@ import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.RemoteSearcher;
 import io.sluice.search.lucene.MemoryShares;
-import io.sluice.search.request.SearchBodies;
+import io.sluice.search.message.SearchBodies;
 import io.sluice.search.serve.Lane;
 import io.sluice.search.serve.Lanes;
 import io.sluice.search.serve.LocalSearcher;

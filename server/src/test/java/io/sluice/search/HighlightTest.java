@@ -9,6 +9,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.search.highlight.Highlighter;
 import io.sluice.search.request.SearchRequest;
+import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.lucene.index.Term;
@@ -71,7 +72,7 @@ class HighlightTest {
         Schema schema = Schema.of(
                 Json.object(), (ObjectNode) json("{'properties':{'tag':{'type':'keyword','ignore_above':3}}}"));
         var highlighter = new Highlighter(
-                SearchRequest.parse(json("{'highlight':{'fields':{'tag':{}}}}"))
+                SearchRequest.parse(Options.of("search", json("{'highlight':{'fields':{'tag':{}}}}")))
                         .contents()
                         .highlights(),
                 schema,

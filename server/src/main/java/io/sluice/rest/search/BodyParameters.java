@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.rest.RestRequest;
-import io.sluice.search.request.SearchBody;
+import io.sluice.search.message.SearchBody;
 import io.sluice.source.SourceFilter;
 import java.util.Collections;
 import java.util.List;

@@ -13,7 +13,7 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
-import io.sluice.search.request.SearchBody;
+import io.sluice.search.message.SearchBody;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.view.FixedViews;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.rest.RestRequest;
-import io.sluice.search.request.SearchBody;
+import io.sluice.search.message.SearchBody;
 import io.sluice.search.syntax.Options;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;

@@ -7,7 +7,7 @@ import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.gather.Search;
-import io.sluice.search.request.SearchBody;
+import io.sluice.search.message.SearchBody;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;

@@ -6,7 +6,7 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.Sources;
 import io.sluice.search.SearchService;
-import io.sluice.search.request.SearchBody;
+import io.sluice.search.message.SearchBody;
 import io.sluice.security.Role;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.search.message.Hit;
-import io.sluice.search.message.Matches;
+import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
 import java.io.IOException;
 
 /** Ranks and renders one shard's documents for one {@code top_hits}. */

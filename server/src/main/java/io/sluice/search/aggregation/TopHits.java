@@ -7,10 +7,11 @@ import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
-import io.sluice.search.message.Hit;
-import io.sluice.search.message.Matches;
+import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
+import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -46,7 +47,7 @@ final class TopHits implements Aggregation {
         for (String name : OPTIONS) {
             if (options.get(name) != null) body.set(name, options.get(name));
         }
-        request = SearchRequest.parse(body);
+        request = SearchRequest.parse(Options.of("search", body));
         if (request.size() == 0 || request.window() > MAX_WINDOW)
             throw SluiceException.illegalArgument(
                     "[top_hits] needs a [size] above 0, and [from] + [size] of at most " + MAX_WINDOW);

@@ -12,8 +12,8 @@ import io.sluice.search.aggregation.Output;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Search;
+import io.sluice.search.hit.Hit;
 import io.sluice.search.lucene.MemoryShares;
-import io.sluice.search.message.Hit;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.JsonOutput;
@@ -98,7 +98,7 @@ public record Answer(
         if (!style.countOnly() || gathered.timedOut()) json.writeBooleanField("timed_out", gathered.timedOut());
         writeShards(json);
         if (!style.countOnly()) writeHits(request, out);
-        if (!gathered.aggregations().isEmpty()) writeAggregations(request, json);
+        if (!gathered.aggregations().isEmpty()) writeAggregations(json);
         if (style.checkpoints()) writeCheckpoints(json);
         if (style.staleness()) json.writeNumberField("staleness_millis", limitMillis);
         if (style.token() != null)
@@ -156,8 +156,10 @@ public record Answer(
         json.writeEndObject();
     }
 
-    private void writeAggregations(SearchRequest request, JsonGenerator json) throws IOException {
-        Bucket root = request.aggregations()
+    private void writeAggregations(JsonGenerator json) throws IOException {
+        Bucket root = search.task()
+                .body()
+                .aggregations()
                 .newBucket(new Workspace(MemoryShares.ofThisProcess().oneSearch()));
         for (byte[] part : gathered.aggregations()) root.add(new Decoder(part));
         json.writeObjectFieldStart("aggregations");

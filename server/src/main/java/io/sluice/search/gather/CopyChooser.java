@@ -136,7 +136,7 @@ public final class CopyChooser {
         if (preference.kind() == Preference.Kind.STICKY)
             return (double) BitMixer.mix64((long) preference.text().hashCode() << 32 ^ peer.name.hashCode());
         if (shardsGiven >= AGGREGATED_SHARDS_PER_CALL
-                && !search.task().body().request().aggregations().isEmpty()) return COST_OF_A_FULL_CALL * shardsGiven;
+                && !search.task().body().aggregations().isEmpty()) return COST_OF_A_FULL_CALL * shardsGiven;
         if (local) return -2;
         if (search.spread() && shardsGiven == 0) return 2 * peer.straggling(now) + affinity(peer, search);
         // The jitter keeps every gatherer from turning to the same node at once.

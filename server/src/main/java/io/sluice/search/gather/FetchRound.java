@@ -3,7 +3,7 @@ package io.sluice.search.gather;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.search.message.Hit;
+import io.sluice.search.hit.Hit;
 import io.sluice.search.message.NodeFetch;
 import io.sluice.search.message.ShardRef;
 import io.sluice.transport.UnreachableException;

@@ -2,7 +2,7 @@ package io.sluice.search.gather;
 
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Moment;
-import io.sluice.search.message.Hit;
+import io.sluice.search.hit.Hit;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.ShardRef;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.sluice.search.lucene;
 
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.search.aggregation.HitPicker;
-import io.sluice.search.message.Hit;
-import io.sluice.search.message.Matches;
+import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.search.highlight.Highlighter;
-import io.sluice.search.message.Hit;
+import io.sluice.search.hit.Hit;
 import io.sluice.search.request.HitContents;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.JsonOutput;

@@ -8,10 +8,10 @@ import io.sluice.search.aggregation.Scope;
 import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.search.aggregation.SegmentTerms;
 import io.sluice.search.aggregation.Workspace;
+import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
 import io.sluice.search.message.Findings;
-import io.sluice.search.message.Hit;
 import io.sluice.search.message.IndexRef;
-import io.sluice.search.message.Matches;
 import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.Task;
 import io.sluice.search.request.SearchRequest;
@@ -74,7 +74,7 @@ public final class LuceneSearch {
         Run run = new Run(task, shards, pulse);
         SearchRequest request = task.body().request();
         // A scroll counts and aggregates on its first page only.
-        Bucket root = request.aggregations().isEmpty() || task.after() != null ? null : run.aggregate();
+        Bucket root = task.body().aggregations().isEmpty() || task.after() != null ? null : run.aggregate();
         boolean counted = root != null && request.postFilter() == null;
         Matches matches = run.find(counted || task.after() != null ? SearchRequest.COUNT_NONE : countLimit);
         List<Hit> hits = switch (share) {
@@ -148,7 +148,7 @@ public final class LuceneSearch {
         }
 
         Bucket aggregate() throws IOException {
-            Aggregations aggregations = request.aggregations();
+            Aggregations aggregations = task.body().aggregations();
             Workspace workspace = new Workspace(memory.oneSearch());
             Bucket root = aggregations.newBucket(workspace);
             for (Part part : byRank.values()) {

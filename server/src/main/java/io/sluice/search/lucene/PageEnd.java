@@ -2,7 +2,7 @@ package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
-import io.sluice.search.message.Hit;
+import io.sluice.search.hit.Hit;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -4,8 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.mapping.Schema;
 import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.Task;
-import io.sluice.search.request.SearchBody;
 import org.apache.lucene.util.RamUsageEstimator;
 
 /** Remembers compiled requests. Any thread may call it. */

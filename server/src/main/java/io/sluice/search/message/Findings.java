@@ -2,6 +2,8 @@ package io.sluice.search.message;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
 
 /**
  * What a search found in one node's shards. It holds no view, and stays true of their checkpoints for ever.

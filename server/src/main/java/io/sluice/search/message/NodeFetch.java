@@ -2,7 +2,7 @@ package io.sluice.search.message;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.search.request.SearchBodies;
+import io.sluice.search.hit.Hit;
 import io.sluice.transport.Transport;
 import java.util.List;
 

@@ -2,7 +2,6 @@ package io.sluice.search.message;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.search.request.SearchBodies;
 import io.sluice.transport.Transport;
 import java.util.List;
 

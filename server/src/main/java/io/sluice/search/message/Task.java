@@ -3,8 +3,7 @@ package io.sluice.search.message;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
-import io.sluice.search.request.SearchBodies;
-import io.sluice.search.request.SearchBody;
+import io.sluice.search.hit.Hit;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,15 +2,13 @@ package io.sluice.search.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
-import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
-import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.syntax.Options;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A search body. Immutable.
+ * A search body, less its aggregations. Immutable.
  *
  * @param minScore NaN if there is none
  * @param sort empty to sort by score
@@ -29,7 +27,6 @@ public record SearchRequest(
         @Nullable Integer countUpTo,
         boolean trackScores,
         HitContents contents,
-        Aggregations aggregations,
         @Nullable String timeout,
         @Nullable PointInTime pointInTime) {
     public static final int COUNT_NONE = -1;
@@ -62,10 +59,10 @@ public record SearchRequest(
         }
     }
 
-    public static SearchRequest parse(JsonNode json) {
-        JsonOptions body = Options.of("search", json.isMissingNode() ? Json.object() : json);
+    /** The caller reads what else the body may have, and finishes it. */
+    public static SearchRequest parse(JsonOptions body) {
         body.onlyDefault("profile", "false");
-        SearchRequest request = new SearchRequest(
+        return new SearchRequest(
                 body.get("query"),
                 body.get("post_filter"),
                 (float) body.number("min_score", Double.NaN),
@@ -77,11 +74,8 @@ public record SearchRequest(
                 countUpTo(body),
                 body.flag("track_scores", false),
                 HitContents.parse(body),
-                Aggregations.parse(body),
                 body.text("timeout"),
                 pointInTime(body.get("pit")));
-        body.finish();
-        return request;
     }
 
     private static List<JsonNode> searchAfter(@Nullable JsonNode values) {

@@ -10,7 +10,7 @@ import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeQuery.Share;
-import io.sluice.search.request.SearchBody;
+import io.sluice.search.message.SearchBody;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

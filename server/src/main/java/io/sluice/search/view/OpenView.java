@@ -10,7 +10,7 @@ import io.sluice.search.answer.Answers;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Preference;
 import io.sluice.search.gather.Search;
-import io.sluice.search.message.Hit;
+import io.sluice.search.hit.Hit;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import java.time.Duration;

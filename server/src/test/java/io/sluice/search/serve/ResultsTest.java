@@ -7,7 +7,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.search.lucene.LuceneSearch.Result;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.NodeQuery.Share;
-import io.sluice.search.request.SearchBody;
+import io.sluice.search.message.SearchBody;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,4 +1,4 @@
-package io.sluice.search.request;
+package io.sluice.search.message;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;

@@ -1,4 +1,4 @@
-package io.sluice.search.message;
+package io.sluice.search.hit;
 
 import io.sluice.search.request.SearchRequest;
 import java.util.ArrayList;

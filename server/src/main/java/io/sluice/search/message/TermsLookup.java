@@ -1,4 +1,4 @@
-package io.sluice.search.request;
+package io.sluice.search.message;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;

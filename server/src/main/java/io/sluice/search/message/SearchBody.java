@@ -1,8 +1,12 @@
-package io.sluice.search.request;
+package io.sluice.search.message;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.syntax.Options;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,7 @@ public final class SearchBody {
     private final byte[] bytes;
     private final int hash;
     private final SearchRequest request;
+    private final Aggregations aggregations;
     private final List<TermsLookup> lookups;
     private volatile boolean repeats;
 
@@ -26,7 +31,10 @@ public final class SearchBody {
         this.bytes = bytes;
         this.hash = Arrays.hashCode(bytes);
         JsonNode json = Json.parse(bytes);
-        this.request = SearchRequest.parse(json);
+        JsonOptions options = Options.of("search", json.isMissingNode() ? Json.object() : json);
+        this.request = SearchRequest.parse(options);
+        this.aggregations = Aggregations.parse(options);
+        options.finish();
         this.lookups = TermsLookup.in(json);
     }
 
@@ -44,6 +52,10 @@ public final class SearchBody {
 
     public SearchRequest request() {
         return request;
+    }
+
+    public Aggregations aggregations() {
+        return aggregations;
     }
 
     /** What must be fetched and put into the body before any shard can run it. */
