@@ -42,7 +42,7 @@ final class ArchitectureTest {
             entry("index", "shard"),
             entry("mapping", "catalog index"),
             entry("query", "mapping"),
-            entry("write", "catalog cluster index mapping query shard transport"),
+            entry("write", "catalog cluster index mapping query runtime shard transport"),
             entry("search", "catalog cluster index mapping query runtime shard transport write"),
             entry("rest", "catalog cluster index mapping metrics query runtime search security shard transport write"),
             entry("warmup", "catalog cluster index mapping rest search security shard transport write"),

@@ -35,6 +35,7 @@ import io.sluice.rest.admin.AdminEndpoints;
 import io.sluice.rest.document.DocumentEndpoints;
 import io.sluice.rest.search.SearchEndpoints;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Scheduler;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.search.SearchService;
 import io.sluice.security.Security;
@@ -138,7 +139,11 @@ final class Node {
 
         Schemas schemas = new Schemas(catalog);
         LuceneHost host = new LuceneHost(
-                disk, resources, catalog, new Primaries(catalog, schemas, cluster, transport), this::onDamage);
+                disk,
+                resources,
+                catalog,
+                new Primaries(catalog, schemas, cluster, transport, Scheduler.system()),
+                this::onDamage);
         NodeContext context = new NodeContext(
                 fibers,
                 bucket,
@@ -219,7 +224,7 @@ final class Node {
     }
 
     private List<Route> routes(Schemas schemas, LocalCopies copies, SearchService searches) {
-        WriteRouter writes = new WriteRouter(catalog, cluster, transport);
+        WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system());
         FunctionCounter.builder("sluice.write.rejected.items", writes, WriteRouter::rejectedItems)
                 .register(meters);
         for (Lane lane : Lane.values()) {

@@ -13,6 +13,7 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.document.DocumentEndpoints;
 import io.sluice.rest.search.SearchEndpoints;
+import io.sluice.runtime.Scheduler;
 import io.sluice.search.SearchService;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter;
@@ -56,12 +57,12 @@ final class Stage implements Closeable {
         try {
             IndexResources resources = new IndexResources();
             parts.push(resources::close);
-            Primaries primaries = new Primaries(catalog, schemas, alone, alone);
+            Primaries primaries = new Primaries(catalog, schemas, alone, alone, Scheduler.system());
             parts.push(primaries::close);
             shard = new ScratchShard(index.shard(0), folder, resources, primaries);
             parts.push(shard);
             shard.start();
-            WriteRouter writes = new WriteRouter(catalog, alone, alone);
+            WriteRouter writes = new WriteRouter(catalog, alone, alone, Scheduler.system());
             parts.push(writes::close);
             SearchService searches =
                     new SearchService(shard, alone, alone, catalog, schemas, new SimpleMeterRegistry());

@@ -9,6 +9,7 @@ import io.sluice.error.Failures;
 import io.sluice.id.ShardId;
 import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
+import io.sluice.runtime.Scheduler;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
@@ -20,12 +21,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** This node's primaries, and the door through which routers reach them. Thread-safe. */
@@ -33,33 +32,40 @@ public final class Primaries implements AutoCloseable {
     /** Short, since the other requests in the same call wait as long. The router just sends it again. */
     private static final long MAX_PARK_MILLIS = 500;
 
-    private static final long EXPIRY_PERIOD_SECONDS = 5;
+    private static final long EXPIRY_PERIOD_MILLIS = 5_000;
 
     private final CatalogService catalog;
     private final Schemas schemas;
     private final ClusterView cluster;
     private final PrimaryMemory memory = new PrimaryMemory(Runtime.getRuntime().maxMemory());
-    private final WriteCapacity capacity = new WriteCapacity(
-            Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("write-expiry").daemon().factory());
+    private final Scheduler scheduler;
+    private final WriteCapacity capacity;
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
-    private final Set<Parked> parked = ConcurrentHashMap.newKeySet();
+    private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
+    private volatile boolean closed;
 
     private record Parked(ShardId shard, CompletableFuture<Boolean> woken) {}
 
-    public Primaries(CatalogService catalog, Schemas schemas, ClusterView cluster, Transport transport) {
+    public Primaries(
+            CatalogService catalog, Schemas schemas, ClusterView cluster, Transport transport, Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.capacity = new WriteCapacity(
+                scheduler,
+                Runtime.getRuntime().availableProcessors(),
+                Runtime.getRuntime().maxMemory());
         this.catalog = catalog;
         this.schemas = schemas;
         this.cluster = cluster;
         transport.register(Envelope.ACTION, (_, request) -> handleCall(request));
         catalog.onChange(next -> capacity.forget(uuid -> next.byUuid(uuid) == null));
         cluster.onChange(_ -> wakeParked());
-        var _ = timer.scheduleWithFixedDelay(
-                () -> active.values().forEach(ShardQueue::expire),
-                EXPIRY_PERIOD_SECONDS,
-                EXPIRY_PERIOD_SECONDS,
-                TimeUnit.SECONDS);
+        expireNowAndThen();
+    }
+
+    private void expireNowAndThen() {
+        if (closed) return;
+        scheduler.after(EXPIRY_PERIOD_MILLIS, this::expireNowAndThen);
+        active.values().forEach(ShardQueue::expire);
     }
 
     /** Opens a primary and replays the log into it, as {@link ShardHost#promote} describes. It blocks. */
@@ -73,10 +79,7 @@ public final class Primaries implements AutoCloseable {
             throws IOException {
         Mappings mappings = new Mappings(catalog, schemas, shard.indexUuid());
         PrimaryShard.Host host = new PrimaryShard.Host(
-                mappings,
-                memory,
-                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-                primary -> startedOrStopped(shard, primary, mappings));
+                mappings, memory, scheduler, primary -> startedOrStopped(shard, primary, mappings));
         return PrimaryShard.open(term, storage, base, records, link, host);
     }
 
@@ -87,10 +90,11 @@ public final class Primaries implements AutoCloseable {
 
     private void startedOrStopped(ShardId shard, PrimaryShard primary, Mappings mappings) {
         active.compute(shard, (_, queue) -> {
-            if (primary.isActive()) return new ShardQueue(primary, mappings, capacity.pools(shard.indexUuid()));
+            if (primary.isActive())
+                return new ShardQueue(primary, mappings, scheduler, capacity.pools(shard.indexUuid()));
             return queue != null && queue.serves(primary) ? null : queue;
         });
-        if (!parked.isEmpty() && !timer.isShutdown()) timer.execute(this::wakeParked);
+        if (!parked.isEmpty()) scheduler.after(0, this::wakeParked);
     }
 
     private CompletableFuture<byte[]> handleCall(byte[] request) {
@@ -104,11 +108,11 @@ public final class Primaries implements AutoCloseable {
     }
 
     private CompletableFuture<ShardReply> handle(Envelope envelope) {
-        long arrivedNanos = System.nanoTime();
+        long arrivedMillis = scheduler.millis();
         return park(envelope)
                 .thenCompose(_ -> {
                     ShardQueue queue = active.get(envelope.shard());
-                    long parkedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
+                    long parkedMillis = scheduler.millis() - arrivedMillis;
                     return queue == null
                             ? CompletableFuture.completedFuture(new ShardReply.NotHere())
                             : queue.handle(envelope.afterWaiting(parkedMillis));
@@ -126,8 +130,7 @@ public final class Primaries implements AutoCloseable {
         Parked entry = new Parked(shard, woken);
         parked.add(entry);
         if (!isTakingOver(shard)) woken.complete(true);
-        return woken.completeOnTimeout(false, MAX_PARK_MILLIS, TimeUnit.MILLISECONDS)
-                .whenComplete((_, _) -> parked.remove(entry));
+        return scheduler.completeOnTimeout(woken, false, MAX_PARK_MILLIS).whenComplete((_, _) -> parked.remove(entry));
     }
 
     private void wakeParked() {
@@ -145,7 +148,7 @@ public final class Primaries implements AutoCloseable {
     /** Stops the threads. Replication closes the primaries themselves. */
     @Override
     public void close() {
-        timer.shutdownNow();
+        closed = true;
         capacity.close();
     }
 }

@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.runtime.Scheduler;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
@@ -19,10 +20,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,7 @@ final class PrimaryShard implements Primary {
     }
 
     /** What a primary has from its node. The listener hears of its start and its stop. */
-    record Host(Mappings mappings, PrimaryMemory memory, LongSupplier clockMillis, Consumer<PrimaryShard> listener) {}
+    record Host(Mappings mappings, PrimaryMemory memory, Scheduler scheduler, Consumer<PrimaryShard> listener) {}
 
     /** What came of a turn at a batch of writes. */
     sealed interface Turn {
@@ -91,7 +90,7 @@ final class PrimaryShard implements Primary {
             Host host)
             throws IOException {
         Mappings mappings = host.mappings();
-        Ledger ledger = new Ledger(base, host.clockMillis().getAsLong());
+        Ledger ledger = new Ledger(base, host.scheduler().millis());
         ledger.usedMapping(mappings.require(ledger.mappingVersion()).version());
         ShardWriter writer =
                 storage.openWriter(term, base, mappings.schemas().indexAnalyzer(mappings.indexUuid()), link);
@@ -143,9 +142,8 @@ final class PrimaryShard implements Primary {
 
     /** A primary that wakes from a pause looks stalled too. If it has a successor, the write should go there instead. */
     private CompletableFuture<ShardReply> refuseUnlessDeposed(SluiceException stalled) {
-        return link.confirm()
-                .thenApply(_ -> true)
-                .completeOnTimeout(true, SEAL_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+        return host.scheduler()
+                .completeOnTimeout(link.confirm().thenApply(_ -> true), true, SEAL_CHECK_MILLIS)
                 .handle((_, deposed) ->
                         deposed == null ? new ShardReply.Refused(stalled.reason()) : new ShardReply.NotHere());
     }
@@ -251,7 +249,7 @@ final class PrimaryShard implements Primary {
     }
 
     private long now() {
-        return host.clockMillis().getAsLong();
+        return host.scheduler().millis();
     }
 
     @Override

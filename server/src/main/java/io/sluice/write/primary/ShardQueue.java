@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -38,24 +38,29 @@ final class ShardQueue {
     private static final Duration MAX_DELAY = Duration.ofSeconds(5);
 
     private static final int MAX_MAPPING_ROUNDS = 8;
-    private static final long MAPPING_TIMEOUT_SECONDS = 10;
+    private static final long MAPPING_TIMEOUT_MILLIS = 10_000;
 
     private final PrimaryShard primary;
     private final Mappings mappings;
+    private final Scheduler scheduler;
     private final Pools pools;
-    private final TurnQueue turns = new TurnQueue(1);
-    private final TurnQueue merges = new TurnQueue(1);
-    private final TurnQueue finds = new TurnQueue(1);
+    private final TurnQueue turns;
+    private final TurnQueue merges;
+    private final TurnQueue finds;
     private final InFlight queued = new InFlight(MAX_QUEUED_BYTES);
     private final AtomicInteger forcedMerges = new AtomicInteger();
 
     /** Large batches have fewer threads than there are cores, and none of those of the small ones. */
     record Pools(Executor small, Executor large, Executor blocking) {}
 
-    ShardQueue(PrimaryShard primary, Mappings mappings, Pools pools) {
+    ShardQueue(PrimaryShard primary, Mappings mappings, Scheduler scheduler, Pools pools) {
         this.primary = primary;
         this.mappings = mappings;
+        this.scheduler = scheduler;
         this.pools = pools;
+        this.turns = new TurnQueue(scheduler, 1);
+        this.merges = new TurnQueue(scheduler, 1);
+        this.finds = new TurnQueue(scheduler, 1);
     }
 
     boolean serves(PrimaryShard candidate) {
@@ -106,7 +111,7 @@ final class ShardQueue {
         CompletableFuture<Map<Integer, SluiceException>> learned = additions.isEmpty()
                 ? mappings.catalog().refresh().thenApply(_ -> Map.of())
                 : mappings.extend(additions);
-        return learned.orTimeout(MAPPING_TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(failure -> {
+        return scheduler.orTimeout(learned, MAPPING_TIMEOUT_MILLIS).exceptionally(failure -> {
             throw SluiceException.rejected("the index's mapping could not be read or extended, so nothing was applied: "
                     + Failures.unwrap(failure));
         });

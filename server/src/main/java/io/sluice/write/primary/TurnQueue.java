@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.runtime.Clock;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -15,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class TurnQueue {
     private final Queue<Task> waiting =
-            new PriorityQueue<>(Comparator.comparingLong(Task::bornNanos).thenComparingLong(Task::number));
+            new PriorityQueue<>(Comparator.comparingLong(Task::bornMillis).thenComparingLong(Task::number));
     private final SequencedSet<Task> byArrival = new LinkedHashSet<>();
+    private final Clock clock;
     private long submitted;
     private int freeSlots;
 
-    private record Task(Executor pool, Runnable work, long queuedNanos, long bornNanos, long number) {}
+    private record Task(Executor pool, Runnable work, long queuedMillis, long bornMillis, long number) {}
 
-    TurnQueue(int slots) {
+    TurnQueue(Clock clock, int slots) {
+        this.clock = clock;
         freeSlots = slots;
     }
 
@@ -34,8 +37,8 @@ final class TurnQueue {
     void submit(Executor pool, Duration waited, Runnable work) {
         Task task;
         synchronized (this) {
-            long now = System.nanoTime();
-            task = new Task(pool, work, now, now - waited.toNanos(), submitted++);
+            long now = clock.millis();
+            task = new Task(pool, work, now, now - waited.toMillis(), submitted++);
             if (freeSlots == 0) {
                 waiting.add(task);
                 byArrival.add(task);
@@ -49,7 +52,7 @@ final class TurnQueue {
     /** The longest that a task now in line has waited here, or zero if none waits. */
     synchronized Duration delay() {
         if (byArrival.isEmpty()) return Duration.ZERO;
-        return Duration.ofNanos(System.nanoTime() - byArrival.getFirst().queuedNanos());
+        return Duration.ofMillis(clock.millis() - byArrival.getFirst().queuedMillis());
     }
 
     private void start(Task task) {

@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
  * to the others. Thread-safe.
  */
 final class WriteCapacity implements AutoCloseable {
+    private final Scheduler scheduler;
     private final int smallThreads;
     private final int largeThreads;
     private final long limitBytes;
@@ -29,25 +31,26 @@ final class WriteCapacity implements AutoCloseable {
 
     private record Share(InFlight inFlight, ShardQueue.Pools pools) {}
 
-    WriteCapacity(int cores, long heapBytes) {
+    WriteCapacity(Scheduler scheduler, int cores, long heapBytes) {
+        this.scheduler = scheduler;
         smallThreads = Math.max(2, cores);
         largeThreads = Math.max(1, cores * 3 / 4);
         limitBytes = heapBytes / 8;
-        small = pool("write-small-", smallThreads);
-        large = pool("write-large-", largeThreads);
+        small = pool("write-small", smallThreads);
+        large = pool("write-large", largeThreads);
         node = new InFlight(limitBytes);
     }
 
     /** Its queue holds at most one task for each shard. What comes after its shutdown still gets an answer. */
-    private static ExecutorService pool(String name, int threads) {
+    private ExecutorService pool(String name, int threads) {
         return new ThreadPoolExecutor(
                 threads,
                 threads,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name, 0).daemon().factory(),
-                (task, _) -> Thread.startVirtualThread(task));
+                scheduler.threads(name),
+                (task, _) -> startAside(task));
     }
 
     ShardQueue.Pools pools(String indexUuid) {
@@ -81,17 +84,16 @@ final class WriteCapacity implements AutoCloseable {
                 _ -> new Share(
                         new InFlight(limitBytes / 4 * 3),
                         new ShardQueue.Pools(
-                                inTurns(small, smallThreads),
-                                inTurns(large, largeThreads),
-                                task -> Thread.ofPlatform()
-                                        .name("write-slow")
-                                        .daemon()
-                                        .start(task))));
+                                inTurns(small, smallThreads), inTurns(large, largeThreads), this::startAside)));
+    }
+
+    private void startAside(Runnable task) {
+        scheduler.threads("write-slow").newThread(task).start();
     }
 
     /** An index may use every thread, and another's task still starts as soon as any of them is free. */
-    private static Executor inTurns(Executor pool, int threads) {
-        TurnQueue queue = new TurnQueue(threads);
+    private Executor inTurns(Executor pool, int threads) {
+        TurnQueue queue = new TurnQueue(scheduler, threads);
         return task -> queue.submit(pool, task);
     }
 

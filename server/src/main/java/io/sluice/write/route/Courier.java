@@ -6,6 +6,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
+import io.sluice.runtime.Scheduler;
 import io.sluice.transport.Transport;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
@@ -15,13 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,27 +36,28 @@ final class Courier implements AutoCloseable {
     private final CatalogService catalog;
     private final ClusterView cluster;
     private final Transport transport;
+    private final Scheduler scheduler;
     /** By request. A call is answered as a whole, so one that mixed requests would make a write wait for a merge. */
-    private final Set<List<Delivery>> open = ConcurrentHashMap.newKeySet();
+    private final Map<Long, List<Delivery>> open = new ConcurrentHashMap<>();
 
-    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("write-retry").daemon().factory());
+    private final AtomicLong requests = new AtomicLong();
+    private volatile boolean closed;
 
-    Courier(CatalogService catalog, ClusterView cluster, Transport transport) {
+    Courier(CatalogService catalog, ClusterView cluster, Transport transport, Scheduler scheduler) {
         this.catalog = catalog;
         this.cluster = cluster;
         this.transport = transport;
-        timer.setRemoveOnCancelPolicy(true);
+        this.scheduler = scheduler;
         cluster.onChange(_ -> {
-            if (!open.isEmpty() && !timer.isShutdown())
-                timer.execute(() -> open.forEach(request -> send(request, false)));
+            if (!open.isEmpty()) scheduler.after(0, () -> open.values().forEach(request -> send(request, false)));
         });
     }
 
     void deliver(List<Delivery> deliveries) {
         List<Delivery> request = List.copyOf(deliveries);
-        open.add(request);
-        var _ = Delivery.all(request).whenComplete((_, _) -> open.remove(request));
+        long number = requests.incrementAndGet();
+        open.put(number, request);
+        var _ = Delivery.all(request).whenComplete((_, _) -> open.remove(number));
         send(request, true);
     }
 
@@ -99,18 +97,14 @@ final class Courier implements AutoCloseable {
     }
 
     private void later(Delivery delivery, long pauseMillis) {
-        try {
-            ScheduledFuture<?> _ =
-                    timer.schedule(() -> send(List.of(delivery), true), pauseMillis, TimeUnit.MILLISECONDS);
-        } catch (RejectedExecutionException e) {
-            delivery.giveUp();
-        }
+        if (closed) delivery.giveUp();
+        else scheduler.after(pauseMillis, () -> send(List.of(delivery), true));
     }
 
     @Override
     public void close() {
-        timer.shutdownNow();
-        open.forEach(request -> request.forEach(Delivery::giveUp));
+        closed = true;
+        open.values().forEach(request -> request.forEach(Delivery::giveUp));
     }
 
     private final class Call {

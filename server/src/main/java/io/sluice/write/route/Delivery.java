@@ -2,6 +2,7 @@ package io.sluice.write.route;
 
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
+import io.sluice.runtime.Clock;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -9,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ final class Delivery {
     private final ShardId shard;
     private final ShardRequest request;
     private final Patience patience;
-    private final long createdNanos = System.nanoTime();
+    private final long createdMillis;
     private final CompletableFuture<ShardReply> reply = new CompletableFuture<>();
 
     private @Nullable Attempt latest;
@@ -29,19 +29,19 @@ final class Delivery {
     private String lastProblem = "it has no active primary";
 
     /**
-     * How long to go on, counted from {@code startNanos}.
+     * How long to go on, counted from {@code startMillis}.
      *
      * @param hold for a primary to appear, while it is certain that nothing was applied
      * @param limit for anything
      */
-    record Patience(long startNanos, Duration hold, Duration limit) {
-        static Patience from(Duration hold, Duration limit) {
+    record Patience(Clock clock, long startMillis, Duration hold, Duration limit) {
+        static Patience from(Clock clock, Duration hold, Duration limit) {
             return new Patience(
-                    System.nanoTime(), hold.isNegative() || hold.compareTo(limit) > 0 ? limit : hold, limit);
+                    clock, clock.millis(), hold.isNegative() || hold.compareTo(limit) > 0 ? limit : hold, limit);
         }
 
         long remainingMillis(Duration total) {
-            return total.toMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            return total.toMillis() - (clock.millis() - startMillis);
         }
     }
 
@@ -53,6 +53,7 @@ final class Delivery {
         this.shard = shard;
         this.request = request;
         this.patience = patience;
+        this.createdMillis = patience.clock().millis();
     }
 
     ShardId shard() {
@@ -85,8 +86,7 @@ final class Delivery {
             }
             if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
                 awaitingReply = true;
-                long waitedMillis =
-                        latest == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - createdNanos);
+                long waitedMillis = latest == null ? 0 : patience.clock().millis() - createdMillis;
                 latest = new Attempt(
                         this,
                         latest == null ? 0 : latest.number() + 1,

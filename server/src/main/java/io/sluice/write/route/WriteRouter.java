@@ -6,6 +6,8 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Scheduler;
 import io.sluice.transport.Transport;
 import io.sluice.write.InFlight;
 import io.sluice.write.Matches;
@@ -16,7 +18,6 @@ import io.sluice.write.ShardStats;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.Stamp;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +47,8 @@ public final class WriteRouter implements AutoCloseable {
 
     private final Courier courier;
     private final LongAdder rejected = new LongAdder();
-    private final Stamps stamps = new Stamps(new SecureRandom().nextLong());
+    private final Clock clock;
+    private final Stamps stamps;
     private final InFlight inFlight = new InFlight(Runtime.getRuntime().maxMemory() / 8);
 
     /** When to answer a write. */
@@ -67,8 +69,10 @@ public final class WriteRouter implements AutoCloseable {
     /** One outcome for each item, in order, and a token that covers all that they wrote or read. */
     public record Results(List<Outcome> outcomes, Token token) {}
 
-    public WriteRouter(CatalogService catalog, ClusterView cluster, Transport transport) {
-        courier = new Courier(catalog, cluster, transport);
+    public WriteRouter(CatalogService catalog, ClusterView cluster, Transport transport, Scheduler scheduler) {
+        clock = scheduler;
+        stamps = new Stamps(scheduler.uniqueNumber());
+        courier = new Courier(catalog, cluster, transport, scheduler);
         catalog.onChange(next -> stamps.forget(shard -> next.byUuid(shard.indexUuid()) == null));
     }
 
@@ -93,7 +97,7 @@ public final class WriteRouter implements AutoCloseable {
                     .add(i);
         }
         List<Delivery> first = new ArrayList<>(shares.size());
-        Delivery.Patience patience = Delivery.Patience.from(hold, MAX_WAIT);
+        Delivery.Patience patience = Delivery.Patience.from(clock, hold, MAX_WAIT);
         CompletableFuture<?>[] done = shares.values().stream()
                 .map(share -> share.send(patience, first::add).thenCompose(_ -> share.awaitVisible(refresh)))
                 .toArray(CompletableFuture[]::new);
@@ -147,7 +151,7 @@ public final class WriteRouter implements AutoCloseable {
 
     /** The primaries' figures. A shard whose primary does not answer at once is left out. */
     public CompletableFuture<Map<ShardId, ShardStats>> stats(List<IndexMetadata> indices) {
-        Delivery.Patience patience = Delivery.Patience.from(Duration.ZERO, MAX_STATS_WAIT);
+        Delivery.Patience patience = Delivery.Patience.from(clock, Duration.ZERO, MAX_STATS_WAIT);
         List<Delivery> deliveries = ask(shardsOf(indices), new ShardRequest.Stats(), patience);
         return Delivery.all(deliveries).handle((_, _) -> {
             Map<ShardId, ShardStats> stats = new TreeMap<>();
@@ -174,7 +178,7 @@ public final class WriteRouter implements AutoCloseable {
     }
 
     private List<Delivery> ask(Map<ShardId, String> indexNames, ShardRequest request, Duration limit) {
-        return ask(indexNames, request, Delivery.Patience.from(MAX_WAIT, limit));
+        return ask(indexNames, request, Delivery.Patience.from(clock, MAX_WAIT, limit));
     }
 
     private List<Delivery> ask(Map<ShardId, String> indexNames, ShardRequest request, Delivery.Patience patience) {
@@ -229,7 +233,7 @@ public final class WriteRouter implements AutoCloseable {
             sender.accept(delivery);
             return settled.thenCompose(_ -> answered == positions.size()
                     ? CompletableFuture.completedFuture(null)
-                    : send(Delivery.Patience.from(hold, MAX_WAIT), next -> courier.deliver(List.of(next))));
+                    : send(Delivery.Patience.from(clock, hold, MAX_WAIT), next -> courier.deliver(List.of(next))));
         }
 
         private List<Operation> nextBatch() {
@@ -263,7 +267,7 @@ public final class WriteRouter implements AutoCloseable {
                     first.index().name(),
                     first.shard(),
                     new ShardRequest.AwaitVisible(maxSeqNo, publishNow),
-                    Delivery.Patience.from(MAX_WAIT, MAX_WAIT));
+                    Delivery.Patience.from(clock, MAX_WAIT, MAX_WAIT));
             courier.deliver(List.of(delivery));
             return delivery.reply().handle((_, failure) -> {
                 if (failure != null) {

@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.runtime.Scheduler;
 import io.sluice.write.Operations;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
@@ -20,7 +21,10 @@ class ShardQueueTest {
         try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30)) {
             Queue<Runnable> stalled = new ArrayDeque<>();
             ShardQueue queue = new ShardQueue(
-                    rig.primary, rig.mappings, new ShardQueue.Pools(stalled::add, stalled::add, stalled::add));
+                    rig.primary,
+                    rig.mappings,
+                    Scheduler.system(),
+                    new ShardQueue.Pools(stalled::add, stalled::add, stalled::add));
             var running = queue.handle(write(rig, "running"));
             var waiting = queue.handle(write(rig, "waiting"));
             Thread.sleep(5_100);
@@ -42,7 +46,10 @@ class ShardQueueTest {
         try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30)) {
             Queue<Runnable> stalled = new ArrayDeque<>();
             ShardQueue queue = new ShardQueue(
-                    rig.primary, rig.mappings, new ShardQueue.Pools(stalled::add, stalled::add, stalled::add));
+                    rig.primary,
+                    rig.mappings,
+                    Scheduler.system(),
+                    new ShardQueue.Pools(stalled::add, stalled::add, stalled::add));
             var running = queue.handle(write(rig, "running"));
             Envelope first = write(rig, "oldest").afterWaiting(40_000);
             Envelope second = write(rig, "old").afterWaiting(20_000);

@@ -6,6 +6,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
+import io.sluice.runtime.Scheduler;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
 import io.sluice.shard.Snapshot;
@@ -55,8 +56,12 @@ final class ShardRig implements AutoCloseable {
                 published == null ? null : published.snapshot(),
                 records,
                 link,
-                new PrimaryShard.Host(mappings, memory, () -> nowMillis, _ -> {}));
-        queue = new ShardQueue(primary, mappings, new ShardQueue.Pools(Runnable::run, Runnable::run, Runnable::run));
+                new PrimaryShard.Host(mappings, memory, new StoppedClock(() -> nowMillis), _ -> {}));
+        queue = new ShardQueue(
+                primary,
+                mappings,
+                Scheduler.system(),
+                new ShardQueue.Pools(Runnable::run, Runnable::run, Runnable::run));
         publish();
         primary.start();
     }

@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -9,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class TurnQueueTest {
     private final Queue<Runnable> pool = new ArrayDeque<>();
-    private final TurnQueue turns = new TurnQueue(1);
+    private final TurnQueue turns = new TurnQueue(Clock.SYSTEM, 1);
 
     @Test
     void aTaskThatGoesToTheFrontDoesNotHideHowLongOthersHaveWaited() throws InterruptedException {

@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.ShardId;
+import io.sluice.runtime.Scheduler;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class WriteCapacityTest {
     @Test
     void anIndexWithALongQueueDoesNotKeepAnotherWaitingForIt() throws Exception {
-        try (WriteCapacity capacity = new WriteCapacity(1, 1 << 30)) {
+        try (WriteCapacity capacity = new WriteCapacity(Scheduler.system(), 1, 1 << 30)) {
             CompletableFuture<Void> gate = new CompletableFuture<>();
             List<String> order = new CopyOnWriteArrayList<>();
             CountDownLatch done = new CountDownLatch(101);
@@ -36,7 +37,7 @@ class WriteCapacityTest {
 
     @Test
     void oneIndexCannotTakeAllOfTheRequestMemory() {
-        try (WriteCapacity capacity = new WriteCapacity(1, 1 << 20)) {
+        try (WriteCapacity capacity = new WriteCapacity(Scheduler.system(), 1, 1 << 20)) {
             CompletableFuture<ShardReply> slow = new CompletableFuture<>();
             Function<String, CompletableFuture<ShardReply>> send = index -> capacity.admit(
                     new Envelope(new ShardId(index, 0), false, 0, new ShardRequest.Refresh()), () -> slow);

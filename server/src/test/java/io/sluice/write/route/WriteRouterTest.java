@@ -12,6 +12,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
+import io.sluice.runtime.Scheduler;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
 import io.sluice.transport.Transport;
@@ -92,8 +93,10 @@ class WriteRouterTest {
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
         for (String name : List.of("a", "b"))
-            nodes.put(name, new Primaries(catalog, new Schemas(catalog), viewOf(name), new Network(name)));
-        router = new WriteRouter(catalog, viewOf("router"), new Network("router"));
+            nodes.put(
+                    name,
+                    new Primaries(catalog, new Schemas(catalog), viewOf(name), new Network(name), Scheduler.system()));
+        router = new WriteRouter(catalog, viewOf("router"), new Network("router"), Scheduler.system());
         storage = LuceneStorage.open(folder, resources, _ -> {});
         assign("a");
         promote("a");
