@@ -2,6 +2,7 @@ package io.sluice.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.bench.traffic.Assortment;
 import io.sluice.bench.traffic.Listing;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.UpdateStream;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -36,14 +38,24 @@ record BenchIndex(String name, Shape shape) {
     private static final int LOAD_THREADS = 24;
     private static final int ITEM_ATTEMPTS = 300;
 
-    record Shape(long seed, int items, int shards, int replicas, long refreshMillis) {}
+    /** An index that records no assortment has the standard one. */
+    record Shape(long seed, int items, int shards, int replicas, long refreshMillis, Assortment assortment) {
+        Shape {
+            assortment = Objects.requireNonNullElse(assortment, Assortment.STANDARD);
+        }
+    }
 
     /** The parts of a load start side by side, so none of them replaces an index. */
     static BenchIndex create(Client client, TrafficOptions options) throws IOException, InterruptedException {
         BenchIndex index = new BenchIndex(
                 options.index,
                 new Shape(
-                        options.seed, options.items(), options.shards(), options.replicas, options.refresh.toMillis()));
+                        options.seed,
+                        options.items(),
+                        options.shards(),
+                        options.replicas,
+                        options.refresh.toMillis(),
+                        options.assortment()));
         boolean alone = options.part().count() == 1;
         index.requireNodes(client);
         if (alone && find(client, index.name).isPresent())
@@ -67,7 +79,7 @@ record BenchIndex(String name, Shape shape) {
     }
 
     Marketplace marketplace() {
-        return new Marketplace(shape.seed, shape.items, shape.shards);
+        return new Marketplace(shape.assortment, shape.seed, shape.items, shape.shards);
     }
 
     Request bulk(String body) {

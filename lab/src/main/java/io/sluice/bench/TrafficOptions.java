@@ -2,6 +2,7 @@ package io.sluice.bench;
 
 import static io.sluice.option.Arguments.require;
 
+import io.sluice.bench.traffic.Assortment;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.Part;
 import io.sluice.bench.traffic.SearchStream;
@@ -39,6 +40,9 @@ final class TrafficOptions {
     @Option(names = "--items", description = "Items in the catalog; 62,500 a shard if not given.")
     @Nullable
     Integer items;
+
+    @Option(names = "--listings", description = "What the items are like: standard, tall or long-tail.")
+    String listings = "standard";
 
     @Option(names = "--shards", description = "Number of shards.")
     @Nullable
@@ -149,6 +153,7 @@ final class TrafficOptions {
                         .allMatch(burst -> burst.startSecond() < duration.toSeconds()),
                 "a burst must start within --duration");
         mix();
+        assortment();
     }
 
     int shards() {
@@ -172,10 +177,18 @@ final class TrafficOptions {
     }
 
     SearchStream.Mix mix() {
-        return Stream.of(SearchStream.Mix.values())
-                .filter(mix -> mix.name().replace('_', '-').equalsIgnoreCase(only))
+        return named(SearchStream.Mix.values(), only, "--only takes text, filter-sort, facet or catalog");
+    }
+
+    Assortment assortment() {
+        return named(Assortment.values(), listings, "--listings takes standard, tall or long-tail");
+    }
+
+    private static <E extends Enum<E>> E named(E[] choices, String name, String mistake) {
+        return Stream.of(choices)
+                .filter(choice -> choice.name().replace('_', '-').equalsIgnoreCase(name))
                 .findFirst()
-                .orElseThrow(() -> new MistakeException("--only takes text, filter-sort, facet or catalog"));
+                .orElseThrow(() -> new MistakeException(mistake));
     }
 
     private double scale() {

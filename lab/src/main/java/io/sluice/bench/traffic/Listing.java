@@ -1,13 +1,17 @@
 package io.sluice.bench.traffic;
 
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of an item. The edition is the revision that wrote the whole document, and decides everything but the
  * price and the stock, which have revisions of their own. All three are in the document.
  */
 public record Listing(
+        Assortment assortment,
         int item,
         int seller,
         long edition,
@@ -35,6 +39,9 @@ public record Listing(
             Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
 
     private static final Zipf BRANDS = new Zipf(2_000, 3, 0.99);
+    private static final Zipf MANY_BRANDS = new Zipf(50_000, 3, 0.99);
+    private static final int NO_BRAND = -1;
+    private static final double LONG_TAIL_DESCRIPTION_SHARE = 0.2;
     /** With the other fields, this log-normal gives documents a mean of 2 KB and a p99 of 9 KB. */
     private static final double MEDIAN_DESCRIPTION_BYTES = 1_150;
 
@@ -46,17 +53,23 @@ public record Listing(
         SplittableRandom price = Seeds.random(market.seedOf(item, priceRevision), -2);
         SplittableRandom stock = Seeds.random(market.seedOf(item, stockRevision), -3);
         return new Listing(
+                market.assortment(),
                 item,
                 seller,
                 edition,
                 priceRevision,
                 stockRevision,
-                BRANDS.next(random),
+                brand(market.assortment(), random),
                 market.categoryOf(seller, random),
                 random.nextInt(3) == 0,
                 99 + (int) (3_000 * Math.exp(price.nextGaussian())),
                 stock.nextInt(10) == 0 ? 0 : stock.nextInt(1, 200),
                 random.nextLong());
+    }
+
+    private static int brand(Assortment assortment, SplittableRandom random) {
+        if (assortment != Assortment.LONG_TAIL) return BRANDS.next(random);
+        return random.nextInt(6) == 0 ? NO_BRAND : MANY_BRANDS.next(random);
     }
 
     public static String sku(int item) {
@@ -67,8 +80,22 @@ public record Listing(
         return "category-" + category;
     }
 
-    public String brandName() {
-        return "brand-" + brand;
+    public @Nullable String brandName() {
+        return brand == NO_BRAND ? null : "brand-" + brand;
+    }
+
+    public List<String> tags() {
+        return tags(Seeds.random(detailsSeed, 3));
+    }
+
+    private List<String> tags(SplittableRandom random) {
+        List<String> tags = new ArrayList<>();
+        for (int left = random.nextInt(1, 6); left > 0; left--) tags.add(Words.text(searchedWord(random)));
+        return tags;
+    }
+
+    private int searchedWord(SplittableRandom random) {
+        return assortment == Assortment.LONG_TAIL ? Words.searchedAbout(category, random) : Words.searched(random);
     }
 
     public double price() {
@@ -80,13 +107,25 @@ public record Listing(
     }
 
     Words.Text title() {
-        return new Words.Text(Seeds.derive(detailsSeed, 0), 4 + Math.floorMod(detailsSeed, 7));
+        return new Words.Text(Seeds.derive(detailsSeed, 0), 4 + Math.floorMod(detailsSeed, 7), vocabulary());
+    }
+
+    private Words.Vocabulary vocabulary() {
+        return assortment == Assortment.LONG_TAIL ? Words.about(category) : Words::any;
     }
 
     Words.Text description() {
         double bytes = MEDIAN_DESCRIPTION_BYTES
                 * Math.exp(DESCRIPTION_SIGMA * Seeds.random(detailsSeed, 1).nextGaussian());
-        return new Words.Text(Seeds.derive(detailsSeed, 2), 1 + (int) (Math.min(bytes, 64_000) / Words.MEAN_BYTES));
+        double kept = switch (assortment) {
+            case STANDARD -> 1;
+            case TALL -> Words.MOST_SEARCHED_SHARE;
+            case LONG_TAIL -> LONG_TAIL_DESCRIPTION_SHARE;
+        };
+        return new Words.Text(
+                Seeds.derive(detailsSeed, 2),
+                1 + (int) (kept * Math.min(bytes, 64_000) / Words.MEAN_BYTES),
+                assortment == Assortment.TALL ? Words::mostSearched : vocabulary());
     }
 
     /** No generated text needs escaping, which keeps the generator cheap. */
@@ -97,16 +136,11 @@ public record Listing(
                 .append("\",\"sku\":\"")
                 .append(sku(item));
         title().appendTo(out.append("\",\"title\":\""));
-        out.append("\",\"brand\":\"")
-                .append(brandName())
-                .append("\",\"category\":\"")
-                .append(categoryName(category));
+        if (brand != NO_BRAND) out.append("\",\"brand\":\"").append(brandName());
+        out.append("\",\"category\":\"").append(categoryName(category));
         out.append("\",\"condition\":\"").append(Marketplace.isSecondHand(item) ? SECOND_HAND : NEW);
-        out.append("\",\"tags\":[");
-        for (int tags = random.nextInt(1, 6); tags > 0; tags--) {
-            out.append('"').append(Words.text(Words.searched(random))).append(tags > 1 ? "\"," : "\"");
-        }
-        out.append("],\"rating\":")
+        out.append("\",\"tags\":[\"").append(String.join("\",\"", tags(random)));
+        out.append("\"],\"rating\":")
                 .append(random.nextInt(10, 51) / 10.0)
                 .append(",\"free_shipping\":")
                 .append(freeShipping);

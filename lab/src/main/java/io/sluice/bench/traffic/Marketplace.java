@@ -21,6 +21,9 @@ public final class Marketplace {
     private static final int ITEMS_PER_SELLER = 200;
     private static final int MAX_QUIET_SELLERS = 100;
 
+    private static final Zipf MANY_CATEGORIES = new Zipf(3_000, 10, 0.99);
+
+    private final Assortment assortment;
     private final long seed;
     private final int shards;
     private final Zipf popularity;
@@ -32,6 +35,11 @@ public final class Marketplace {
     private final int quietStride;
 
     public Marketplace(long seed, int items, int shards) {
+        this(Assortment.STANDARD, seed, items, shards);
+    }
+
+    public Marketplace(Assortment assortment, long seed, int items, int shards) {
+        this.assortment = assortment;
         this.seed = seed;
         this.shards = shards;
         int blocks = (int) Math.ceil(items / (BLOCK - 0.5));
@@ -58,6 +66,10 @@ public final class Marketplace {
 
     public static boolean existsAtFirst(int item) {
         return item % (2 * BLOCK) != 2 * BLOCK - 1;
+    }
+
+    public Assortment assortment() {
+        return assortment;
     }
 
     public int shards() {
@@ -129,6 +141,10 @@ public final class Marketplace {
     }
 
     int categoryOf(int seller, RandomGenerator random) {
-        return Math.floorMod(Seeds.derive(~seed, seller) + random.nextInt(CATEGORIES_PER_SELLER), CATEGORIES);
+        long first = Seeds.derive(~seed, seller);
+        int choice = random.nextInt(CATEGORIES_PER_SELLER);
+        return assortment == Assortment.LONG_TAIL
+                ? MANY_CATEGORIES.next(Seeds.random(first, choice))
+                : Math.floorMod(first + choice, CATEGORIES);
     }
 }

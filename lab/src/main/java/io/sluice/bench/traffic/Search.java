@@ -8,10 +8,27 @@ import java.util.stream.Collectors;
  * One search: the request to send, and the same conditions as code for checking its answer.
  *
  * @param sellers both the routing keys and a filter, since a shard holds other sellers too; empty for the whole catalog
+ * @param tagged whether its facets include the tags
  * @param words any of which (or all, in one field) must be in the title or the description
  */
 public record Search(
-        Kind kind, List<Integer> sellers, List<Integer> words, boolean allWords, List<Filter> filters, Order order) {
+        Kind kind,
+        List<Integer> sellers,
+        List<Integer> words,
+        boolean allWords,
+        List<Filter> filters,
+        Order order,
+        boolean tagged) {
+    public Search(
+            Kind kind,
+            List<Integer> sellers,
+            List<Integer> words,
+            boolean allWords,
+            List<Filter> filters,
+            Order order) {
+        this(kind, sellers, words, allWords, filters, order, false);
+    }
+
     public static final int PAGE_SIZE = 10;
     public static final int FACET_SIZE = 10;
     /** Where each range of the price facet ends and the next begins. */
@@ -28,7 +45,9 @@ public record Search(
             + PRICE_STEPS.stream()
                     .map(step -> "\"to\":" + step + "},{\"from\":" + step)
                     .collect(Collectors.joining(","))
-            + "}]}}}";
+            + "}]}}";
+
+    private static final String TAGS_FACET = ",\"tags\":{\"terms\":{\"field\":\"tags\"}}";
 
     public enum Kind {
         TEXT,
@@ -95,6 +114,8 @@ public record Search(
                     .append(order == Order.CHEAPEST_FIRST ? "asc" : "desc")
                     .append("\"}]");
         }
-        return out.append(kind == Kind.FACET ? FACETS : "").append('}').toString();
+        if (kind == Kind.FACET)
+            out.append(FACETS).append(tagged ? TAGS_FACET : "").append('}');
+        return out.append('}').toString();
     }
 }

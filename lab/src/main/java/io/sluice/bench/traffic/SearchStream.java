@@ -88,8 +88,11 @@ public final class SearchStream {
         List<Integer> sellers = sellers(scope, choices);
         int seller = sellers.isEmpty() ? market.popularSeller(choices) : sellers.getFirst();
         boolean hasWords = kind == Kind.TEXT || (kind == Kind.FACET && choices.nextBoolean());
+        boolean longTail = market.assortment() == Assortment.LONG_TAIL;
+        int topic = longTail ? market.categoryOf(seller, choices) : 0;
         List<Integer> words = new ArrayList<>();
-        for (int left = hasWords ? choices.nextInt(1, 4) : 0; left > 0; left--) words.add(Words.searched(choices));
+        for (int left = hasWords ? choices.nextInt(1, 4) : 0; left > 0; left--)
+            words.add(longTail ? Words.searchedAbout(topic, choices) : Words.searched(choices));
         List<Filter> filters = new ArrayList<>();
         if (kind == Kind.LOOKUP) {
             filters.add(new Filter.Sku(choices.nextInt(
@@ -97,7 +100,7 @@ public final class SearchStream {
         } else {
             // Without words, a shopper is browsing a category.
             if (!hasWords || choices.nextInt(5) == 0)
-                filters.add(new Filter.Category(market.categoryOf(seller, choices)));
+                filters.add(new Filter.Category(longTail ? topic : market.categoryOf(seller, choices)));
             if (choices.nextBoolean()) filters.add(new Filter.InStock());
             if (choices.nextInt(10) == 0) filters.add(new Filter.FreeShipping());
             if (choices.nextInt(10) < (kind == Kind.FILTER_SORT ? 7 : 2)) {
@@ -109,7 +112,13 @@ public final class SearchStream {
         Order byPrice = choices.nextInt(4) == 0 ? Order.DEAREST_FIRST : Order.CHEAPEST_FIRST;
         boolean allWords = words.size() > 1 && choices.nextInt(4) == 0;
         return new Search(
-                kind, sellers, words, allWords, filters, kind == Kind.FILTER_SORT ? byPrice : Order.RELEVANCE);
+                kind,
+                sellers,
+                words,
+                allWords,
+                filters,
+                kind == Kind.FILTER_SORT ? byPrice : Order.RELEVANCE,
+                longTail);
     }
 
     private List<Integer> sellers(Scope scope, RandomGenerator choices) {

@@ -1,5 +1,6 @@
 package io.sluice.bench.traffic;
 
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -22,14 +23,21 @@ final class Words {
             .map(step -> new Zipf(SIZE, 2, 0.99).rankAt((double) step / (1 << TABLE_BITS)))
             .toArray();
 
+    private static final int MOST_SEARCHED_FROM = stepOf(NEVER_SEARCHED);
+    private static final int MOST_SEARCHED_STEPS = stepOf(320) - MOST_SEARCHED_FROM;
+    static final double MOST_SEARCHED_SHARE = (double) MOST_SEARCHED_STEPS / (1 << TABLE_BITS);
+
+    private static final int WORDS_OF_A_CATEGORY = 300;
+    private static final int WORDS_OF_CATEGORIES = 400_000;
+
     /** Of a word in running text, with its space. */
     static final double MEAN_BYTES =
-            new Text(0, 10_000).appendTo(new StringBuilder()).length() / 10_000.0;
+            new Text(0, 10_000, Words::any).appendTo(new StringBuilder()).length() / 10_000.0;
 
     private Words() {}
 
     /** A run of words that is computed when it is read. */
-    record Text(long seed, int length) {
+    record Text(long seed, int length, Vocabulary vocabulary) {
         boolean contains(int word) {
             for (int i = 0; i < length; i++) {
                 if (wordAt(i) == word) return true;
@@ -43,11 +51,46 @@ final class Words {
         }
 
         private int wordAt(int position) {
-            long bits = Seeds.derive(seed, position);
-            int step = (int) (bits >>> (Long.SIZE - TABLE_BITS));
-            int fraction = (int) bits & ((1 << FRACTION_BITS) - 1);
-            return BY_QUANTILE[step] + (((BY_QUANTILE[step + 1] - BY_QUANTILE[step]) * fraction) >>> FRACTION_BITS);
+            return vocabulary.wordOf(Seeds.derive(seed, position));
         }
+    }
+
+    /** Turns 64 random bits into a word. */
+    interface Vocabulary {
+        int wordOf(long bits);
+    }
+
+    static int any(long bits) {
+        return between((int) (bits >>> (Long.SIZE - TABLE_BITS)), bits);
+    }
+
+    /** One of the words that most searches use. They are {@link #MOST_SEARCHED_SHARE} of running text. */
+    static int mostSearched(long bits) {
+        return between(MOST_SEARCHED_FROM + (int) (((bits >>> 32) * MOST_SEARCHED_STEPS) >>> 32), bits);
+    }
+
+    /** Half of its words are the category's own, which few other categories share. */
+    static Vocabulary about(int category) {
+        return bits -> (bits & (1L << 32)) == 0 ? any(bits) : ofCategory(category, any(bits) % WORDS_OF_A_CATEGORY);
+    }
+
+    static int searchedAbout(int category, RandomGenerator random) {
+        return random.nextInt(3) == 0
+                ? searched(random)
+                : ofCategory(category, any(random.nextLong()) % WORDS_OF_A_CATEGORY);
+    }
+
+    private static int ofCategory(int category, int rank) {
+        return SIZE + Math.floorMod(Seeds.derive(category, rank), WORDS_OF_CATEGORIES);
+    }
+
+    private static int between(int step, long bits) {
+        int fraction = (int) bits & ((1 << FRACTION_BITS) - 1);
+        return BY_QUANTILE[step] + (((BY_QUANTILE[step + 1] - BY_QUANTILE[step]) * fraction) >>> FRACTION_BITS);
+    }
+
+    private static int stepOf(int word) {
+        return (int) Arrays.stream(BY_QUANTILE).filter(first -> first < word).count();
     }
 
     static int searched(RandomGenerator random) {

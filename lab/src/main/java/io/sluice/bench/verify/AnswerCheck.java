@@ -49,7 +49,7 @@ public final class AnswerCheck {
             page.add(listing);
         }
         checkOrder(search.order(), hits.hits());
-        if (search.kind() == Search.Kind.FACET) FacetCheck.checkSanity(answer, page);
+        if (search.kind() == Search.Kind.FACET) FacetCheck.checkSanity(search, answer, page);
         Optional<List<Listing>> expected = knownMatches(search);
         if (expected.isPresent()) checkExactly(search, answer, page, expected.get());
         return expected.isPresent() || checkLookup(search, page);
@@ -133,7 +133,7 @@ public final class AnswerCheck {
                     ordered.subList(0, page.size()),
                     page.stream().map(Listing::price).toList());
         }
-        if (search.kind() == Search.Kind.FACET) FacetCheck.checkExactly(answer, matches);
+        if (search.kind() == Search.Kind.FACET) FacetCheck.checkExactly(search, answer, matches);
     }
 
     /** An item that is never deleted must be found, however often it is rewritten. */

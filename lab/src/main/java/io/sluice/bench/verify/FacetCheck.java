@@ -6,15 +6,16 @@ import io.sluice.bench.traffic.Search;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Judges the facets of an answer. Every listing has one brand, one category and one price. */
+/** Judges the facets of an answer. Every listing has one category and one price. */
 final class FacetCheck {
     private FacetCheck() {}
 
     /** What holds of any one state of the catalog: the facets count the same listings as each other and the hits. */
-    static void checkSanity(Answer answer, List<Listing> page) throws WrongAnswer {
+    static void checkSanity(Search search, Answer answer, List<Listing> page) throws WrongAnswer {
         JsonNode stats = facet(answer, "price_stats");
         long count = stats.path("count").asLong(-1);
         Answer.Total total = answer.hits().total();
@@ -25,10 +26,10 @@ final class FacetCheck {
         for (String name : List.of("brands", "categories")) {
             JsonNode terms = facet(answer, name);
             List<Long> counts = counts(terms);
-            WrongAnswer.expectEqual(
-                    "the sum of " + name,
-                    count,
-                    sum(counts) + terms.path("sum_other_doc_count").asLong());
+            long counted = sum(counts) + terms.path("sum_other_doc_count").asLong();
+            // In the catalog whose tags are counted, a listing may have no brand.
+            boolean optional = search.tagged() && name.equals("brands");
+            if (!optional || counted > count) WrongAnswer.expectEqual("the sum of " + name, count, counted);
             WrongAnswer.expectEqual(
                     "the order of " + name, counts.stream().sorted().toList().reversed(), counts);
         }
@@ -40,8 +41,13 @@ final class FacetCheck {
         }
     }
 
-    static void checkExactly(Answer answer, List<Listing> matches) throws WrongAnswer {
-        checkTerms(answer, "brands", matches.stream().map(Listing::brandName));
+    static void checkExactly(Search search, Answer answer, List<Listing> matches) throws WrongAnswer {
+        checkTerms(answer, "brands", matches.stream().map(Listing::brandName).filter(Objects::nonNull));
+        if (search.tagged())
+            checkTerms(
+                    answer,
+                    "tags",
+                    matches.stream().flatMap(listing -> listing.tags().stream().distinct()));
         checkTerms(answer, "categories", matches.stream().map(listing -> Listing.categoryName(listing.category())));
         long[] ranges = new long[Search.PRICE_STEPS.size() + 1];
         for (Listing listing : matches) {

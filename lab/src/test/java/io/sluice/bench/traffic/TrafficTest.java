@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -130,6 +131,33 @@ class TrafficTest {
         };
 
         assertThat(firstBulk.apply(1)).isEqualTo(firstBulk.apply(1)).isNotEqualTo(firstBulk.apply(2));
+    }
+
+    /** Commits are compared on it. The hash is that of release 0.1.0's traffic. */
+    @Test
+    void theStandardTrafficNeverChanges() {
+        StringBuilder out = new StringBuilder();
+        SearchStream searches = searches(false);
+        for (int i = 0; i < 1_000; i++)
+            out.append(json(i)).append(searches.next().body());
+
+        assertThat(out.toString().hashCode()).isEqualTo(-2075879669);
+    }
+
+    @Test
+    void textSearchesMatchNearlyAsManyTallListingsAsStandardOnes() {
+        assertThat(matchedShare(Assortment.TALL)).isCloseTo(matchedShare(Assortment.STANDARD), within(0.03));
+    }
+
+    private static double matchedShare(Assortment assortment) {
+        Marketplace market = new Marketplace(assortment, 7, 1_000_000, 1);
+        SearchStream stream = new SearchStream(market, SearchStream.Mix.CATALOG, true, 7, 0);
+        List<Search> searches = Stream.generate(stream::next)
+                .filter(search -> search.kind() == Search.Kind.TEXT)
+                .limit(20_000)
+                .toList();
+        SplittableRandom items = new SplittableRandom(1);
+        return share(searches, search -> search.matches(market.listing(items.nextInt(1_000_000), Write.LOADED)));
     }
 
     private static SearchStream searches(boolean neverRepeat) {
