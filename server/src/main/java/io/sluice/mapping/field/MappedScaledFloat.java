@@ -11,13 +11,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A decimal kept as a whole number of steps, such as a price in cents. */
 final class MappedScaledFloat extends MappedQuantity {
+    private static final int MAX_DECIMALS = 9;
+
     private final double factor;
+
+    /** The factor as a fraction of whole numbers, since dividing 33 by a binary 1.1 gives just under 30. */
+    private final double numerator;
+
+    private final double denominator;
 
     MappedScaledFloat(FieldSpec spec) {
         super(spec);
 
         factor = spec.options().number("scaling_factor", 0);
         if (factor <= 0) throw spec.options().invalid("scaling_factor", "must be a positive number");
+        BigDecimal decimal = BigDecimal.valueOf(factor).stripTrailingZeros();
+        int decimals = decimal.scale() > MAX_DECIMALS ? 0 : Math.max(0, decimal.scale());
+        numerator = decimal.movePointRight(decimals).doubleValue();
+        denominator = BigDecimal.ONE.movePointRight(decimals).doubleValue();
     }
 
     @Override
@@ -27,7 +38,7 @@ final class MappedScaledFloat extends MappedQuantity {
 
     @Override
     public double decode(long docValue) {
-        return docValue / factor;
+        return docValue * denominator / numerator;
     }
 
     @Override

@@ -87,7 +87,7 @@ public final class Aggregations {
             case "histogram" ->
                 new Histogram(
                         type,
-                        new Grid.Even(options.number("interval", 0), options.number("offset", 0)),
+                        new EvenGrid(options.number("interval", 0), options.number("offset", 0)),
                         options,
                         children);
             case "date_histogram" -> new Histogram(type, DateGrid.parse(options), options, children);

@@ -43,6 +43,8 @@ final class FieldSource {
         MappedField mapped = scope.schema().field(name);
         MappedField field = mapped == null ? standIn : mapped;
         if (field.requireDocValues() == DocValues.KEYWORD) {
+            if (pattern != null && mapped != null)
+                throw SluiceException.illegalArgument(field + " does not support a [format]");
             String substitute = missing == null ? null : KeywordColumn.keyOf(field, missing);
             return new KeywordColumn(mapped, substitute, scope.terms());
         }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoublePredicate;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.internal.hppc.LongObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,7 @@ final class Histogram implements Aggregation {
         if (wanted.min() < allowed.min() || wanted.max() > allowed.max())
             throw SluiceException.illegalArgument("Extended bounds have to be inside hard bounds");
         DoublePredicate within = grid.within(allowed.min(), allowed.max());
+        DoubleUnaryOperator rounding = column::round;
         Aggregations.Bound bound = children.bind(scope);
         return segment -> {
             NumberColumn.Numbers values = column.open(segment);
@@ -89,7 +91,7 @@ final class Histogram implements Aggregation {
             return (doc, tally) -> {
                 double previous = Double.NaN;
                 for (int left = values.advance(doc); left > 0; left--) {
-                    double step = grid.stepOf(values.next());
+                    double step = grid.stepOf(values.next(), rounding);
                     if (step != previous && within.test(step)) {
                         filler.collect(doc, ((Steps) tally).bucket(step));
                     }

@@ -41,7 +41,12 @@ final class NumberColumn implements Column {
 
     /** As a range query takes it, so that a bucket counts what the filter for it finds. */
     double parseBound(JsonNode value) {
-        return field.roundBound(parse(value));
+        return round(parse(value));
+    }
+
+    /** What the field would hold for a number. */
+    double round(double number) {
+        return field.roundBound(number);
     }
 
     double parse(JsonNode value) {
