@@ -102,6 +102,10 @@ public final class Decoder {
         return list(Decoder::string);
     }
 
+    public void skip(int length) {
+        advance(length);
+    }
+
     public int remaining() {
         return end - position;
     }

@@ -30,6 +30,10 @@ public final class RawJson {
         this.end = end;
     }
 
+    public static RawJson of(String text) {
+        return of(text.getBytes(StandardCharsets.UTF_8));
+    }
+
     public static RawJson of(byte[] bytes) {
         return of(bytes, 0, bytes.length);
     }
@@ -84,6 +88,21 @@ public final class RawJson {
         Map<String, RawJson> members = new LinkedHashMap<>();
         split(members::put);
         return members;
+    }
+
+    /** This object with other values for some of its members, and every other byte as it is. */
+    public RawJson withValues(Map<String, RawJson> values) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(length() + 32);
+        int copied = start;
+        for (Map.Entry<String, RawJson> member : members().entrySet()) {
+            RawJson value = values.get(member.getKey());
+            if (value == null) continue;
+            out.write(bytes, copied, member.getValue().start - copied);
+            out.write(value.bytes, value.start, value.length());
+            copied = member.getValue().end;
+        }
+        out.write(bytes, copied, end - copied);
+        return of(out.toByteArray());
     }
 
     public List<RawJson> elements() {

@@ -24,9 +24,12 @@ class KeptFormatsTest {
         assertRewritten(
                 bucket.matching(".*/log/.*"), bytes -> LogSlot.decode(bytes).encode());
         assertRewritten(bucket.manifestBytes(), bytes -> Manifest.decode(bytes).encode());
-        assertRewritten(
-                bucket.manifests().stream().map(Manifest::readerState),
-                bytes -> ReaderState.decode(bytes).encode());
+        for (Manifest manifest : bucket.manifests()) {
+            ReaderState state = ReaderState.decode(manifest.readerState());
+            assertThat(ReaderState.decode(state.encode()))
+                    .usingRecursiveComparison()
+                    .isEqualTo(state);
+        }
     }
 
     private static void assertRewritten(Stream<byte[]> objects, UnaryOperator<byte[]> rewrite) {

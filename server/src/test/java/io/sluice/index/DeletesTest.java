@@ -72,9 +72,11 @@ class DeletesTest extends ShardTestBase {
         Snapshot good = refresh();
         String name = firstSegment(good).name();
         for (byte[] state : List.of(
-                new byte[] {2, 0},
-                new ReaderState(List.of(new ReaderState.Segment(name, 2, null, new byte[] {3}))).encode(),
-                new ReaderState(List.of(new ReaderState.Segment(name, 1, null, new byte[] {10}))).encode())) {
+                new byte[] {3, 0},
+                new ReaderState(List.of(ReaderState.Segment.asWritten(name).withDeletes(2, null, new byte[] {3})))
+                        .encode(),
+                new ReaderState(List.of(ReaderState.Segment.asWritten(name).withDeletes(1, null, new byte[] {10})))
+                        .encode())) {
             Snapshot bad = new Snapshot(good.files(), state, new byte[0], 0, 0);
             assertThatThrownBy(() -> replica.serve(new CheckpointId(1, 2), bad))
                     .isInstanceOf(CorruptDataException.class);

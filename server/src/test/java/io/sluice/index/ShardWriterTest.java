@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.id.CheckpointId;
+import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
@@ -60,10 +61,10 @@ class ShardWriterTest extends ShardTestBase {
         writer.delete("é/1");
         assertThat(writer.lookup("é/1", true))
                 .usingRecursiveComparison()
-                .isEqualTo(new StoredDocument("é/1", null, 7, 8, 9, new byte[] {1, 2}));
+                .isEqualTo(new StoredDocument("é/1", null, 7, 8, 9, IndexedBy.UNKNOWN, new byte[] {1, 2}));
         assertThat(writer.lookup("é/1", false))
                 .usingRecursiveComparison()
-                .isEqualTo(new StoredDocument("é/1", null, 7, 8, 9, new byte[0]));
+                .isEqualTo(new StoredDocument("é/1", null, 7, 8, 9, IndexedBy.UNKNOWN, new byte[0]));
         writer.flush();
         assertThat(writer.lookup("é/1", true)).isNull();
     }

@@ -10,10 +10,23 @@ import org.jspecify.annotations.Nullable;
  * @param source empty unless it was asked for
  */
 public record StoredDocument(
-        String id, @Nullable String routing, long version, long seqNo, long primaryTerm, byte[] source) {
+        String id,
+        @Nullable String routing,
+        long version,
+        long seqNo,
+        long primaryTerm,
+        IndexedBy indexedBy,
+        byte[] source) {
     static StoredDocument decode(byte[] header, byte[] source) {
         Decoder in = new Decoder(header);
-        return new StoredDocument(in.string(), in.optionalString(), in.number(), in.number(), in.number(), source);
+        return new StoredDocument(
+                in.string(),
+                in.optionalString(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.remaining() == 0 ? IndexedBy.UNKNOWN : new IndexedBy(in.number(), in.fixedLong()),
+                source);
     }
 
     byte[] encodeHeader() {
@@ -23,6 +36,8 @@ public record StoredDocument(
                 .number(version)
                 .number(seqNo)
                 .number(primaryTerm)
+                .number(indexedBy.mappingVersion())
+                .fixedLong(indexedBy.shape())
                 .toBytes();
     }
 }

@@ -1,46 +1,56 @@
 package io.sluice.index.reader;
 
-import io.sluice.binary.CorruptDataException;
+import io.sluice.index.amendment.AmendedReader;
+import io.sluice.index.amendment.Amendments;
 import java.io.IOException;
-import java.util.Objects;
-import org.apache.lucene.index.FilterCodecReader;
+import java.lang.ref.WeakReference;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentReader;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.IOContext;
-import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** A segment as one checkpoint sees it: a shared core under that checkpoint's live docs. It is reference counted. */
-public final class LiveSegment extends FilterCodecReader {
+/** A segment as one checkpoint sees it: a shared core at that checkpoint's {@link Position}. It is reference counted. */
+public final class LiveSegment extends AmendedReader {
     private final SegmentReader core;
     private final ReaderState.Segment state;
-    private final @Nullable FixedBitSet live;
-    private final @Nullable Bits liveDocs;
+    private final Position position;
+    /** Made for the searches that ask, and weak, so that an open scroll pins only the pages in which it differs. */
+    private volatile WeakReference<Bits> liveDocs = new WeakReference<>(null);
 
-    /** Takes over one reference to the core. The core's own live docs, which may be a writer's, play no part. */
-    private LiveSegment(SegmentReader core, ReaderState.Segment state, @Nullable FixedBitSet live) {
-        super(core);
+    /** Takes over one reference to the core. */
+    private LiveSegment(SegmentReader core, ReaderState.Segment state, Position position) {
+        super(core, position.amendments());
         this.core = core;
         this.state = state;
-        this.live = live;
-        // The searcher masks a word at a time only with the classes that it knows. Any other is 100 times slower.
-        this.liveDocs = live == null ? null : live.asReadOnlyBits();
+        this.position = position;
     }
 
-    /** Returns a new reference, to {@code previous} itself if no delete has changed. */
+    /** Every leaf of a checkpoint's reader is one. Any other segment's reader is taken as it is, at some cost. */
+    public static LiveSegment of(LeafReader leaf) {
+        if (leaf instanceof LiveSegment segment) return segment;
+        SegmentReader core = (SegmentReader) leaf;
+        Deletes deletes = Deletes.none(core.maxDoc());
+        if (core.hasDeletions()) deletes = deletes.with(DocIdGaps.newlyDeleted(null, core.getLiveDocs()));
+        return new LiveSegment(
+                core,
+                ReaderState.Segment.asWritten(core.getSegmentName()),
+                new Position(deletes, Amendments.none(core)));
+    }
+
+    /** Returns a new reference, to {@code previous} itself if nothing has happened to the segment since. */
     static LiveSegment open(ReaderState.Segment state, @Nullable LiveSegment previous, SegmentCores cores)
             throws IOException {
-        if (previous != null && previous.state.sameDeletes(state)) {
+        if (previous != null && previous.state.samePosition(state)) {
             previous.incRef();
             return previous;
         }
         SegmentReader core = previous == null ? cores.acquire(state.name()) : previous.shareCore();
         try {
-            FixedBitSet live = previous == null ? null : previous.advanceTo(state);
-            if (live == null && state.deletedCount() > 0) live = load(state, core.maxDoc(), cores.directory());
-            return new LiveSegment(core, state, live);
+            Position from = previous != null
+                    ? previous.position
+                    : new Position(Deletes.none(core.maxDoc()), Amendments.none(core));
+            ReaderState.Segment was = previous != null ? previous.state : ReaderState.Segment.asWritten(state.name());
+            return new LiveSegment(core, state, new Positions(cores.directory()).advance(from, was, state));
         } catch (IOException | RuntimeException e) {
             core.decRef();
             throw e;
@@ -52,55 +62,43 @@ public final class LiveSegment extends FilterCodecReader {
         return core;
     }
 
-    /** These live docs less the new delta, or null if that is not the new state. The count proves that it is. */
-    private @Nullable FixedBitSet advanceTo(ReaderState.Segment next) {
-        if (live == null || !Objects.equals(state.bitmap(), next.bitmap())) return null;
-        FixedBitSet advanced = live.clone();
-        return state.deletedCount() + DocIdGaps.clear(next.delta(), advanced) == next.deletedCount() ? advanced : null;
-    }
-
-    private static FixedBitSet load(ReaderState.Segment state, int maxDoc, Directory directory) throws IOException {
-        FixedBitSet live;
-        if (state.bitmap() == null) {
-            live = DeleteBitmap.allLive(maxDoc);
-        } else {
-            try (IndexInput in = directory.openInput(state.bitmap(), IOContext.READONCE)) {
-                byte[] file = new byte[Math.toIntExact(in.length())];
-                in.readBytes(file, 0, file.length);
-                live = DeleteBitmap.decode(file, maxDoc);
-            }
-        }
-        DocIdGaps.clear(state.delta(), live);
-        int deleted = maxDoc - live.cardinality();
-        if (deleted != state.deletedCount()) {
-            throw new CorruptDataException(state.name() + " has " + deleted + " deletes, not " + state.deletedCount());
-        }
-        return live;
-    }
-
     public ReaderState.Segment state() {
         return state;
     }
 
+    public Position position() {
+        return position;
+    }
+
+    /** The same segment at another position. It is valid while this one is open, and must not be closed. */
+    public LiveSegment at(Position other) {
+        return new LiveSegment(core, state, other);
+    }
+
+    /** The segment as it was written, with its original values. Its live docs may be a writer's, and mean nothing. */
+    public SegmentReader core() {
+        return core;
+    }
+
+    /** The same at every position, so what is kept under it must be corrected for amendments. */
+    public CacheHelper coreKey() {
+        return core.getCoreCacheHelper();
+    }
+
     @Override
     public @Nullable Bits getLiveDocs() {
-        return liveDocs;
+        if (position.deletedCount() == 0) return null;
+        Bits known = liveDocs.get();
+        if (known != null) return known;
+        // The searcher masks a word at a time only with the classes that it knows. Any other is 100 times slower.
+        Bits made = position.deletes().liveDocs().asReadOnlyBits();
+        liveDocs = new WeakReference<>(made);
+        return made;
     }
 
     @Override
     public int numDocs() {
-        return maxDoc() - state.deletedCount();
-    }
-
-    @Override
-    public CacheHelper getCoreCacheHelper() {
-        return core.getCoreCacheHelper();
-    }
-
-    /** None, since the core's key would stand for other live docs too. */
-    @Override
-    public @Nullable CacheHelper getReaderCacheHelper() {
-        return null;
+        return maxDoc() - position.deletedCount();
     }
 
     @Override

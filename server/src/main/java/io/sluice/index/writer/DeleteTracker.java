@@ -77,7 +77,7 @@ final class DeleteTracker {
     private Tracked withNewDeletes(SegmentReader segment) {
         String name = segment.getSegmentName();
         Tracked last = tracked.get(name);
-        if (last == null) last = new Tracked(ReaderState.Segment.withoutDeletes(name), null, 0);
+        if (last == null) last = new Tracked(ReaderState.Segment.asWritten(name), null, 0);
         ReaderState.Segment state = last.state();
         // Deletes only ever grow, so an equal count means equal bits.
         if (segment.numDeletedDocs() != state.deletedCount()) {
@@ -86,8 +86,7 @@ final class DeleteTracker {
             if (state.deletedCount() + added.length != segment.numDeletedDocs()) {
                 throw new IllegalStateException("a deleted document of segment " + name + " came back");
             }
-            state = new ReaderState.Segment(
-                    name, segment.numDeletedDocs(), state.bitmap(), DocIdGaps.encode(union(old, added)));
+            state = state.withDeletes(segment.numDeletedDocs(), state.bitmap(), DocIdGaps.encode(union(old, added)));
         }
         return new Tracked(state, segment.getLiveDocs(), last.deltaBytesSent() + state.delta().length);
     }
@@ -106,7 +105,8 @@ final class DeleteTracker {
         try (IndexOutput out = directory.createOutput(name, IOContext.DEFAULT)) {
             out.writeBytes(content, content.length);
         }
-        var state = new ReaderState.Segment(segment.getSegmentName(), segment.numDeletedDocs(), name, new byte[0]);
+        var state = ReaderState.Segment.asWritten(segment.getSegmentName())
+                .withDeletes(segment.numDeletedDocs(), name, new byte[0]);
         return new Tracked(state, segment.getLiveDocs(), 0);
     }
 }

@@ -1,6 +1,7 @@
 package io.sluice.index.writer;
 
 import io.sluice.index.codec.SluiceCodec;
+import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.folder.FileAudit;
@@ -124,7 +125,7 @@ public final class ShardWriter implements Closeable {
             List<? extends IndexableField> fields,
             boolean knownNew)
             throws IOException {
-        var document = new StoredDocument(id, routing, version, seqNo, primaryTerm, source);
+        var document = new StoredDocument(id, routing, version, seqNo, primaryTerm, IndexedBy.UNKNOWN, source);
         Term replaced = knownNew ? null : new Term(MetadataFields.ID, id);
         change(() -> writer.updateDocument(replaced, MetadataFields.withMetadata(document, fields)));
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import io.sluice.error.SluiceException;
+import io.sluice.index.document.BooleanTerms;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.document.Field;
@@ -39,7 +40,7 @@ final class MappedBoolean extends MappedField {
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         boolean value = !text.isEmpty() && parse(text);
-        if (indexed) out.add(new StringField(name(), term(value), Field.Store.NO));
+        if (indexed) out.add(new StringField(name(), BooleanTerms.of(value), Field.Store.NO));
         if (hasDocValues) out.add(new SortedNumericDocValuesField(name(), value ? 1 : 0));
     }
 
@@ -93,12 +94,8 @@ final class MappedBoolean extends MappedField {
         requireSearchable();
         if (falses == trues) return trues ? existsQuery() : MatchNoDocsQuery.INSTANCE;
         return indexed
-                ? new TermQuery(new Term(name(), term(trues)))
+                ? new TermQuery(new Term(name(), BooleanTerms.of(trues)))
                 : SortedNumericDocValuesField.newSlowExactQuery(name(), trues ? 1 : 0);
-    }
-
-    private static String term(boolean value) {
-        return value ? "T" : "F";
     }
 
     private static boolean parse(String text) {

@@ -1,0 +1,33 @@
+package io.sluice.index.document;
+
+import java.io.IOException;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.StoredFieldVisitor;
+
+/** Shows another visitor a document's stored fields as an amendment leaves them. */
+public final class AmendingVisitor extends StoredFieldVisitor {
+    private final Amendment amendment;
+    private final StoredFieldVisitor visitor;
+
+    public AmendingVisitor(Amendment amendment, StoredFieldVisitor visitor) {
+        this.amendment = amendment;
+        this.visitor = visitor;
+    }
+
+    @Override
+    public Status needsField(FieldInfo field) throws IOException {
+        return visitor.needsField(field);
+    }
+
+    /** Only the header and the source are stored. */
+    @Override
+    public void binaryField(FieldInfo field, byte[] value) throws IOException {
+        visitor.binaryField(
+                field,
+                field.name.equals(MetadataFields.HEADER)
+                        ? amendment
+                                .applyTo(StoredDocument.decode(value, new byte[0]))
+                                .encodeHeader()
+                        : Amendment.edited(value, amendment.edits()));
+    }
+}

@@ -1,0 +1,71 @@
+package io.sluice.index.document;
+
+import io.sluice.json.RawJson;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * What turns an indexed document into a later revision of itself: new values for some fields that have one number, date
+ * or boolean each. Applying it twice is the same as once, so it is still right after a merge has folded in a part of it.
+ */
+public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> edits) {
+    /**
+     * One field's new value.
+     *
+     * @param field the Lucene field, which is also the path to the value in the source
+     * @param value as the field's doc values hold it
+     * @param json as the client wrote it
+     * @param compacts whether the objects around it lose their white space, as they do in a partial update
+     */
+    public record Edit(String field, long value, String json, boolean compacts) {}
+
+    /** One amendment that does what this one and then the later one do. */
+    public Amendment then(Amendment later) {
+        List<Edit> all = new ArrayList<>(edits);
+        for (Edit edit : later.edits) {
+            int at = 0;
+            while (at < all.size() && !all.get(at).field.equals(edit.field)) at++;
+            if (at == all.size()) all.add(edit);
+            else all.set(at, new Edit(edit.field, edit.value, edit.json, edit.compacts || all.get(at).compacts));
+        }
+        return new Amendment(later.version, later.seqNo, later.primaryTerm, all);
+    }
+
+    /** An empty source, which was not asked for, stays empty. */
+    public StoredDocument applyTo(StoredDocument document) {
+        byte[] source = document.source();
+        return new StoredDocument(
+                document.id(),
+                document.routing(),
+                version,
+                seqNo,
+                primaryTerm,
+                document.indexedBy(),
+                source.length == 0 ? source : edited(source, edits));
+    }
+
+    public static byte[] edited(byte[] source, List<Edit> edits) {
+        return edits.isEmpty() ? source : edited(RawJson.of(source), "", edits).toBytes();
+    }
+
+    private static RawJson edited(RawJson object, String prefix, List<Edit> edits) {
+        Map<String, RawJson> members = object.members();
+        Map<String, RawJson> values = new HashMap<>();
+        boolean compacts = false;
+        for (Edit edit : edits) {
+            if (!edit.field.startsWith(prefix)) continue;
+            compacts |= edit.compacts;
+            int dot = edit.field.indexOf('.', prefix.length());
+            String name = edit.field.substring(prefix.length(), dot < 0 ? edit.field.length() : dot);
+            RawJson old = Objects.requireNonNull(members.get(name), "an amended field is not in its source");
+            values.computeIfAbsent(
+                    name, _ -> dot < 0 ? RawJson.of(edit.json) : edited(old, prefix + name + '.', edits));
+        }
+        if (!compacts) return object.withValues(values);
+        members.putAll(values);
+        return RawJson.object(members);
+    }
+}
