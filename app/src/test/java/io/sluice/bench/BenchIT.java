@@ -29,6 +29,7 @@ class BenchIT {
         inTwoParts(_ -> "--index=parts --load-only --age=500" + SHAPE);
         List<Script> parts =
                 inTwoParts(part -> "--index=parts --reuse --updates=100 --searches=60 --warm-up=0 --duration=6"
+                        + " --catalog-searches=20 --aim-at=1 --aimed-searches=20"
                         + " --burst=2x@1+1 --hot-shard=3x@2+1 --force-merge-at=3 --record="
                         + records.resolve("part-" + part));
 
@@ -49,6 +50,8 @@ class BenchIT {
                 "/checks/exact_answers", "/blob_per_second/requests", "/cpu_cores/node", "/force_merge_millis")) {
             assertThat(merged.at(figure).asDouble()).as(figure).isPositive();
         }
+        // The standard mix alone would send two.
+        assertThat(merged.at("/searches/catalog_sent").asLong()).isBetween(60L, 180L);
         assertThat(Script.run("bench", "merge", records + "/part-1").failure()).contains("the run has 2 parts");
     }
 

@@ -1,5 +1,7 @@
 package io.sluice.bench;
 
+import static io.sluice.option.Arguments.require;
+
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Results;
@@ -30,6 +32,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** One generator's session: it prepares the index, is given to {@link Period}s of load, and audits the copies. */
 final class Bench implements AutoCloseable {
@@ -84,6 +87,11 @@ final class Bench implements AutoCloseable {
                                 "there is no index " + options.index + " to reuse; load it with --load-only"))
                 : BenchIndex.create(admin, options);
         this.market = index.marketplace();
+        for (int shard : options.aimedShards) {
+            require(
+                    IntStream.range(0, market.sellers()).anyMatch(seller -> market.shardOfSeller(seller) == shard),
+                    "--aim-at names shard " + shard + ", which has no seller in this index");
+        }
         this.topology = new Topology(admin, index.name(), market.shards());
         // Revisions and markers must be above those of every earlier run on this index.
         long run = options.reuse ? Duration.between(FIRST_RUN, Instant.now()).toSeconds() : 1;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Results;
+import io.sluice.bench.traffic.Search;
 import io.sluice.bench.traffic.SearchStream;
 import io.sluice.bench.traffic.UpdateStream;
 import io.sluice.client.Request;
@@ -103,6 +104,8 @@ final class Period {
                 .put("refresh_ms", shape.refreshMillis())
                 .put("updates", rates.updates)
                 .put("searches", rates.searches)
+                .put("added_catalog_searches", options.addedCatalogSearches(rates.searches))
+                .put("aimed_searches", options.aimedSearches)
                 .put("warm_up_s", warmUp.toSeconds())
                 .put("duration_s", options.duration.toSeconds())
                 .put("only", options.only)
@@ -139,8 +142,7 @@ final class Period {
                 ? options.threads
                 : Math.clamp((long) Math.ceil(peak / SEARCHES_PER_THREAD), 1, MAX_SEARCH_THREADS);
         for (Loop loop : bench.searchLoops(threads)) {
-            SearchStream stream = new SearchStream(
-                    bench.market, options.mix(), options.neverRepeat, options.seed, bench.nextStream());
+            SearchStream stream = stream(options.mix());
             SearchLane lane = new SearchLane(
                     loop.client(),
                     bench.topology,
@@ -151,8 +153,38 @@ final class Period {
             pacers.addAll(withBursts(
                     pacer(loop, searches / threads, due -> track(lane.send(stream.next(), due, meter))),
                     due -> track(lane.send(stream.nextOnHotShard(), due, meter))));
+            pacers.addAll(addedSearches(loop, lane, share / threads));
         }
         return pacers;
+    }
+
+    /** They have streams of their own, so that the standard searches are drawn as without them. */
+    private List<Pacer> addedSearches(Loop loop, SearchLane lane, double share) {
+        List<Pacer> pacers = new ArrayList<>();
+        double catalog = options.addedCatalogSearches(rates.searches);
+        if (catalog > 0) {
+            SearchStream stream = stream(SearchStream.Mix.CATALOG);
+            pacers.add(pacer(loop, share * catalog, due -> track(lane.send(stream.next(), due, meter))));
+        }
+        if (options.aimedSearches > 0) {
+            SearchStream stream = stream(SearchStream.Mix.STANDARD);
+            pacers.add(pacer(
+                    loop, share * options.aimedSearches, due -> track(lane.send(nextAimed(stream), due, meter))));
+        }
+        return pacers;
+    }
+
+    private Search nextAimed(SearchStream stream) {
+        while (true) {
+            Search search = stream.next();
+            if (search.scope() == Search.Scope.ROUTED
+                    && options.aimedShards.contains(
+                            bench.market.shardOfSeller(search.sellers().getFirst()))) return search;
+        }
+    }
+
+    private SearchStream stream(SearchStream.Mix mix) {
+        return new SearchStream(bench.market, mix, options.neverRepeat, options.seed, bench.nextStream());
     }
 
     private Pacer pacer(Loop loop, double perSecond, LongConsumer action) {

@@ -29,6 +29,7 @@ record SearchLane(
 
     Future<?> send(Search search, long dueNanos, Meter meter) {
         meter.count(Count.SEARCHES_SENT, dueNanos, 1);
+        if (search.scope() == Search.Scope.CATALOG) meter.count(Count.SEARCHES_CATALOG_SENT, dueNanos, 1);
         Endpoint replica = toReplica && search.scope() == Search.Scope.ROUTED
                 ? topology.anyReplicaOf(market.shardOfSeller(search.sellers().getFirst()))
                 : null;

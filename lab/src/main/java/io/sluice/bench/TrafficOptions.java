@@ -22,6 +22,7 @@ final class TrafficOptions {
     private static final int FULL_UPDATES_PER_SECOND = 25_000;
     private static final int FULL_SEARCHES_PER_SECOND = 80_000;
     private static final int ITEMS_PER_SHARD = 62_500;
+    private static final double CATALOG_SHARE = 0.005;
 
     enum Destination {
         REPLICA,
@@ -72,6 +73,22 @@ final class TrafficOptions {
     @Option(names = "--searches", description = "Searches per second.")
     @Nullable
     Double searches;
+
+    @Option(
+            names = "--catalog-searches",
+            description = "Whole-catalog searches per second, if more than the standard 0.5%%. The rest come on top.")
+    @Nullable
+    Double catalogSearches;
+
+    @Option(
+            names = "--aim-at",
+            split = ",",
+            paramLabel = "SHARD",
+            description = "The shards that get the --aimed-searches.")
+    List<Integer> aimedShards = new ArrayList<>();
+
+    @Option(names = "--aimed-searches", description = "More routed searches per second, shared by those shards.")
+    double aimedSearches;
 
     @Option(names = "--markers", description = "Samples of freshness per second.")
     double markers = 10;
@@ -152,8 +169,23 @@ final class TrafficOptions {
                         .map(Burst::parse)
                         .allMatch(burst -> burst.startSecond() < duration.toSeconds()),
                 "a burst must start within --duration");
+        require(
+                aimedSearches >= 0 && aimedSearches <= 1e7 && aimedShards.isEmpty() == (aimedSearches == 0),
+                "--aim-at and --aimed-searches go together, and the latter is up to 10,000,000");
+        require(
+                catalogSearches == null || mix() == SearchStream.Mix.STANDARD,
+                "--catalog-searches does not go with --only");
+        require(
+                catalogSearches == null
+                        || (catalogSearches >= CATALOG_SHARE * searchesPerSecond() && catalogSearches <= 1e7),
+                "--catalog-searches must be from 0.5% of --searches to 10,000,000");
         mix();
         assortment();
+    }
+
+    /** What {@code --catalog-searches} adds to the standard mix at that rate. */
+    double addedCatalogSearches(double searchesPerSecond) {
+        return catalogSearches == null ? 0 : Math.max(0, catalogSearches - CATALOG_SHARE * searchesPerSecond);
     }
 
     int shards() {

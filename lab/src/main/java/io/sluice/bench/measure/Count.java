@@ -10,6 +10,8 @@ public enum Count {
     UPDATES_REFUSED,
     UPDATES_FAILED,
     SEARCHES_SENT,
+    /** They are in {@link #SEARCHES_SENT} too. */
+    SEARCHES_CATALOG_SENT,
     SEARCHES_ANSWERED,
     /** With 429. */
     SEARCHES_REFUSED,

@@ -41,6 +41,7 @@ public final class Report {
         counts(
                 searches,
                 Count.SEARCHES_SENT,
+                Count.SEARCHES_CATALOG_SENT,
                 Count.SEARCHES_ANSWERED,
                 Count.SEARCHES_REFUSED,
                 Count.SEARCHES_UNAVAILABLE,
