@@ -34,6 +34,17 @@
       <artifactId>opensearch-java</artifactId>
       <version>3.9.0</version>
       <scope>test</scope>
+      <!-- Its own are nearer, and would replace those that the S3 client needs in lib/. -->
+      <exclusions>
+        <exclusion>
+          <groupId>org.apache.httpcomponents.client5</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.apache.httpcomponents.core5</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>

@@ -168,8 +168,8 @@ final class Period {
         }
         if (options.aimedSearches > 0) {
             SearchStream stream = stream(SearchStream.Mix.STANDARD);
-            pacers.add(pacer(
-                    loop, share * options.aimedSearches, due -> track(lane.send(nextAimed(stream), due, meter))));
+            pacers.add(
+                    pacer(loop, share * options.aimedSearches, due -> track(lane.send(nextAimed(stream), due, meter))));
         }
         return pacers;
     }
