@@ -50,7 +50,7 @@ public final class KeptShard implements Closeable {
         for (IndexFile file : files) {
             if (!storage.has(file)) throw new IOException("the shard did not take " + file);
             if (file.name().endsWith(SegmentFiles.DATA))
-                segments.add(ReaderState.Segment.withoutDeletes(IndexFileNames.parseSegmentName(file.name())));
+                segments.add(ReaderState.Segment.asWritten(IndexFileNames.parseSegmentName(file.name())));
         }
         Snapshot base = new Snapshot(files, new ReaderState(segments).encode(), new byte[0], 0, 0);
         writer = storage.openWriter(1, base, analyzer, new FakeLink());

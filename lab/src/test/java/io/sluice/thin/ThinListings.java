@@ -6,6 +6,7 @@ import io.sluice.bench.traffic.Listing;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.SearchStream;
 import io.sluice.bench.traffic.Write;
+import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.json.Json;
 import io.sluice.mapping.DocumentParser;
@@ -57,7 +58,7 @@ final class ThinListings {
     }
 
     StoredDocument header(String id, int item, long seqNo) {
-        return new StoredDocument(id, routing(item), 1, seqNo, 1, new byte[] {'{', '}'});
+        return new StoredDocument(id, routing(item), 1, seqNo, 1, IndexedBy.UNKNOWN, new byte[] {'{', '}'});
     }
 
     String routing(int item) {
