@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times each family of endpoints on Sluice and on OpenSearch, in turns. See docs/endpoint-times.md."""
+"""Times each family of endpoints on Sluice and on OpenSearch, in turns. See docs/performance.md."""
 
 import argparse
 import contextlib

@@ -30,7 +30,7 @@ A hedge of a log slot is refused if the first try has landed and only its reply 
 
 ## Result
 
-Both changes together, [with writers short of CPU](../docs/steady-state.md#writers-that-are-short-of-cpu), taking turns with the commit before:
+Both changes together, [with writers short of CPU](figures-0.1.0/steady-state.md#writers-that-are-short-of-cpu), taking turns with the commit before:
 
 | | `f9886c7` | `fab4f10` |
 |---|---|---|

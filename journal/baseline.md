@@ -13,4 +13,4 @@ Figures from the commits just before it, at 1/25 scale with no cap, 12 nodes and
 
 The demo took 44 s. The cold run is the lesson: twelve new JVMs on shared cores need about a minute before they carry 3,200 searches a second.
 
-[docs/steady-state.md](../docs/steady-state.md#at-125-scale-against-the-baseline) has its figures on a quiet machine, beside a later commit's.
+[figures-0.1.0/steady-state.md](figures-0.1.0/steady-state.md#at-125-scale-against-the-baseline) has its figures on a quiet machine, beside a later commit's.

@@ -7,7 +7,7 @@ searches/s and a cap of 120 requests/s, on ten cores of a busy machine.
 ## Publish it at once
 
 Commit `09d09f0` takes out fetching ahead and the request budget's queue. The result is beside the shipped one in
-[docs/merge-waves.md](../docs/merge-waves.md): two minutes of staleness.
+[figures-0.1.0/merge-waves.md](figures-0.1.0/merge-waves.md): two minutes of staleness.
 
 We expected replicas to refuse searches, and almost none did. The stall comes earlier: the checkpoint cannot be published
 until the segment is uploaded, so the replicas are truly at the latest checkpoint while it grows old, and after 10 s the

@@ -2,7 +2,7 @@
 
 Two rehearsals on 12 and 48 machines could not show what grows with the square of the cluster, or what a wave of 6 GB segments
 does. We read the code for the first and simulated the second. The present figures are in
-[docs/simulated-scale.md](../docs/simulated-scale.md).
+[figures-0.1.0/simulated-scale.md](figures-0.1.0/simulated-scale.md).
 
 ## What would have broken at 300
 

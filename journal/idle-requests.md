@@ -15,7 +15,7 @@ The store's counts by kind showed two sources.
 
 ## Change
 
-A successor's head now answers for all the shards that have settled in it, and the log is read one slot at a time, since nobody waits for it. [Three runs](../docs/steady-state.md#after-failovers-and-idle) of each commit, side by side on eight shared cores:
+A successor's head now answers for all the shards that have settled in it, and the log is read one slot at a time, since nobody waits for it. [Three runs](figures-0.1.0/steady-state.md#after-failovers-and-idle) of each commit, side by side on eight shared cores:
 
 | Minute after the failovers and their traffic | First | Second | Third | Fourth |
 |---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 The plan was 12, then 48, then 300 nodes, all with 2 cores. Sections 1 to 5 come from the first rehearsals, on 12 and 48, and neither
 was clean. Sections 6 to 9 come from a second set, on 12, 20 and 48. Its complete run on 48 (`d6b8688`) had a freshness p99 of 1.34 s, search p99s of 92 and 385 ms, and 99.76% of searches answered.
-Sections 10 to 12 come from two more rehearsals on 48, and the rest from the run on 300. docs/scale.md has the figures of the last.
+Sections 10 to 12 come from two more rehearsals on 48, and the rest from the run on 300. figures-0.1.0/scale.md has the figures of the last.
 
 ## 1. The generator's own handshakes
 

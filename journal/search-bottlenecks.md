@@ -2,7 +2,7 @@
 
 The profiles are async-profiler's CPU samples of one replica node under the standard traffic, on 16 shards of 62,500 items with
 1,000 updates/s. The machine was shared and at times oversubscribed several times over, so shares are trustworthy and absolute
-times are not. [docs/search-speed.md](../docs/search-speed.md) has the figures from a quiet one.
+times are not. [figures-0.1.0/search-speed.md](figures-0.1.0/search-speed.md) has the figures from a quiet one.
 
 We expected the time to be in matching and scoring. It was not. The first warm profile was flat, and its hottest method was
 `HashMap.getNode`, nearly all of it Lucene looking up a field's name in yet another segment.

@@ -5,7 +5,7 @@ announced about 10 s after its start, it refused 1,673 searches in the next seve
 ([cold-start.md](cold-start.md)) had not helped searches. A cold node cannot be made to carry its share at once, so we stopped asking it to.
 
 All figures are from `bench/failover.py` on a shared machine, with ZGC. A pair ran side by side, on six cores each, and each figure is one run. That
-generator opens few connections, so an overload shows as latency and not as 429s. [docs/scale.md](../docs/scale.md) has what was run on separate machines.
+generator opens few connections, so an overload shows as latency and not as 429s. [figures-0.1.0/scale.md](figures-0.1.0/scale.md) has what was run on separate machines.
 
 ## Options
 

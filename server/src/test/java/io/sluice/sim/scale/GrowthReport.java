@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Takes one simulated cluster through some steps, and prints a table of them (docs/simulated-scale.md). */
+/** Takes one simulated cluster through some steps, and prints a table of them (docs/performance.md). */
 @Command(name = "simulate", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class GrowthReport implements Runnable {
     enum Scene {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A primary whose segments are only sizes. It flushes and merges about as the real index does under the standard traffic
- * (docs/shard-costs.md): every few flushes merge into a tail, and eight tails that have outgrown a pack merge into one.
+ * (journal/figures-0.1.0/shard-costs.md): every few flushes merge into a tail, and eight tails that have outgrown a pack merge into one.
  */
 final class SizedPrimary implements Primary {
     /** It varies, or all shards would merge in the same seconds for ever. */

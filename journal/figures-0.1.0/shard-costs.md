@@ -37,15 +37,3 @@ run() { java -Xmx2g -XX:+UseCompactObjectHeaders -XX:ActiveProcessorCount=4 --en
 run io.sluice.index.ListingShardBenchmark "$(mktemp -d)" 200000 600
 run io.sluice.index.AgedShardBenchmark "$(mktemp -d)" 40000000 600
 ```
-
-## Merges
-
-Segments merge in tiers of eight from a floor of 16 MB, up to 5 GB. Deletes cause a merge once they are a fifth of the shard, not
-counting those in segments below the floor. A node runs merges in three lanes, so that a long one never delays a short
-one. A merged segment that is waiting for replicas takes no slot.
-
-| Merge size | At once on a node |
-|---|---|
-| Under 64 MB | Half its cores, from 2 to 16 |
-| Under 512 MB | A quarter of its cores, from 1 to 4 |
-| Larger | An eighth of its cores, from 1 to 2 |

@@ -1,7 +1,7 @@
 # Failover and restart times
 
 These are for nodes with two cores each, at commit `9911fa6`. Three nodes hold five shards of 31,250 items, with TLS and the
-standard store. Each has a node's share of the [standard traffic](benchmarking.md): 312 updates/s for the writer, and 270 searches/s
+standard store. Each has a node's share of the [standard traffic](../../docs/benchmarking.md): 312 updates/s for the writer, and 270 searches/s
 for each replica. The store, coordinator and generator share the same six cores. The machine was an AMD EPYC VM that other work
 slowed by up to half, and each figure is one run.
 
@@ -27,7 +27,7 @@ checkpoint and the first log slot. A pause adds the 3 s of silence.
 
 ## On busy cores
 
-A takeover takes about 1.6 s of CPU, and more with more updates to replay. The writes that waited are then served oldest first; [the journal](../journal/takeover-time.md) has timelines.
+A takeover takes about 1.6 s of CPU, and more with more updates to replay. The writes that waited are then served oldest first; [the journal](../takeover-time.md) has timelines.
 These runs had two endless loops on each core, on a host that other work had overloaded too.
 
 ```sh

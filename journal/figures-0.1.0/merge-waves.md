@@ -1,6 +1,6 @@
 # Merge waves and large transfers
 
-How merged segments travel is in [architecture.md](architecture.md#merges-and-the-request-budget). This page has the figures.
+How merged segments travel is in [architecture.md](../../docs/architecture.md#merges-and-the-request-budget). This page has the figures.
 
 Every run used the standard store and part of a shared, busy 32-vCPU AMD EPYC machine for all its processes, over loopback. All gave
 0 wrong answers. Unless stated, that is ten vCPUs and a build close to commit `03a6ed7`.
@@ -87,7 +87,7 @@ all one file. One request would bring it at 90 MB/s. Two small shards on the sam
 | Their acknowledgment p99; the store shared that disk | ≤ 300 ms | **533 ms** |
 
 Against the disk's best, the first load reached 72% and the others 80 to 84%. A copy is served before it is synced. A node loads with 24
-requests at once, so it cannot pass 2.16 GB/s on any disk. Other settings [were tried](../journal/striped-downloads.md).
+requests at once, so it cannot pass 2.16 GB/s on any disk. Other settings [were tried](../striped-downloads.md).
 
 ## A primary's bytes
 

@@ -190,12 +190,12 @@ three replicas of five shards, each on two cores of a busy machine, over TLS on 
 | `ef322ae`, after some minutes, with half as many searches again | | | 3.1 and 17 to 23 | 6 to 8 |
 
 A real whole-catalog search waits for the slowest of 75 such calls, so it takes longer than these. Here it made one, which for `ef322ae` was told to count 500 matches,
-as one of 75 would be. [The journal](../journal/whole-catalog.md) has the details.
+as one of 75 would be. [The journal](../whole-catalog.md) has the details.
 
 ## Not measured
 
 - Shards of full size, or any beyond 625,000 items.
-- The highest load with TLS. At a moderate one its [cost](security.md#what-it-costs) is within the noise.
+- The highest load with TLS. At a moderate one its [cost](../../docs/security.md#what-it-costs) is within the noise.
 - The baseline in a merge wave, with whole-catalog searches alone, or on larger shards.
 
-[The journal](../journal/search-bottlenecks.md) has the bottlenecks in turn, and what did not help.
+[The journal](../search-bottlenecks.md) has the bottlenecks in turn, and what did not help.

@@ -1,6 +1,6 @@
 # Requests, freshness and acknowledgments in a steady state
 
-Every run used the standard store and traffic ([benchmarking.md](benchmarking.md)) on 32-vCPU AMD EPYC virtual machines, over loopback. None gave a wrong answer. Shards are far smaller than the 100 GB that the targets have in mind. [search-speed.md](search-speed.md#against-opensearch) has the same figures beside OpenSearch's.
+Every run used the standard store and traffic ([benchmarking.md](../../docs/benchmarking.md)) on 32-vCPU AMD EPYC virtual machines, over loopback. None gave a wrong answer. Shards are far smaller than the 100 GB that the targets have in mind. [search-speed.md](search-speed.md#against-opensearch) has the same figures beside OpenSearch's.
 
 ## At 1/25 scale, against the baseline
 
@@ -23,7 +23,7 @@ bin/sluice bench --cluster /dev/shm/c --scale 1/25 --items 200000 --age 200000 -
 
 No update or search was refused or failed in the measured 40 s. By the medians, the p99 is 24% shorter for both kinds of search and 13% shorter for acknowledgments, and the nodes take 21% less CPU and make 2% fewer requests. The two commits' ranges overlap only for freshness. The gain in acknowledgments is the least certain: an earlier commit overlapped with the baseline in one set of three.
 
-Of about 56 requests, 32 are the log, 7 are packs and heads, 10 fetch packs, 2 move merged segments, 3 are freshness proofs and 1 reads the catalog. [The journal](../journal/log-and-packs.md) has the alternatives that were measured.
+Of about 56 requests, 32 are the log, 7 are packs and heads, 10 fetch packs, 2 move merged segments, 3 are freshness proofs and 1 reads the catalog. [The journal](../log-and-packs.md) has the alternatives that were measured.
 
 ## After failovers, and idle
 
@@ -49,7 +49,7 @@ bench/steady /tmp/c --markers 30 --warm-up 60s
 | At first | 5.8, 5.7, 5.9 | **6.9, 6.9, 7.0** | 5.5, 5.4, 5.4 | 5.4, 5.3, 5.4 |
 | After ten failovers and a rolling restart | **7.0, 6.7, 6.3** | **6.9, 7.0, 7.5** | 5.4 in each | 5.4 in each |
 
-At rest, 4 requests a second are freshness proofs, 1.2 read the catalog and 0.2 are listings. In the second idle minute, quiet shards move their last files out of packs, which takes about six requests a shard. After failovers the controller's node also seals and clears the logs of the writers that ended. [The journal](../journal/idle-requests.md) says why we did not spread that out.
+At rest, 4 requests a second are freshness proofs, 1.2 read the catalog and 0.2 are listings. In the second idle minute, quiet shards move their last files out of packs, which takes about six requests a shard. After failovers the controller's node also seals and clears the logs of the writers that ended. [The journal](../idle-requests.md) says why we did not spread that out.
 
 ## With a refresh every 250 ms
 
@@ -89,7 +89,7 @@ bin/sluice bench --cluster /dev/shm/c --items 200000 --reuse --markers 30 --ramp
 | Freshness p99, ms | ≤ 1,250 | 1,187, 1,233, 1,196 |
 | Blob requests a second | ≤ 60 | 58.5, 58.7, 57.9 |
 
-[The journal](../journal/acknowledgment-tail.md) has where the time goes, and a way to shorten it that doubles the time of feeds.
+[The journal](../acknowledgment-tail.md) has where the time goes, and a way to shorten it that doubles the time of feeds.
 
 ## 400 shards on one machine
 
@@ -116,7 +116,7 @@ SLUICE_HEAP=6g bin/sluice bench --cluster /tmp/c --scale 1 --items 400000 --sear
 
 `30e1cf1` makes 5% fewer requests. In everything else the two commits' ranges overlap. Whether a run keeps up follows the host: `db4e179` fell behind when its vCPUs waited for 181 s, as it did in two of three earlier runs, with waits of 231 and 120 s. No run of `30e1cf1` met such a host, so these runs do not show that it would cope better.
 
-The `baseline` column is from a separate set of runs, with 100 s of warm-up at the full rate. Cold JVMs build a backlog in the first seconds, and these had no cores to spare for working it off. G1 with huge pages takes [about a sixth less CPU](../journal/writer-cpu.md#the-second-profile) on the write path than the default, ZGC, and lengthens the tails of searches.
+The `baseline` column is from a separate set of runs, with 100 s of warm-up at the full rate. Cold JVMs build a backlog in the first seconds, and these had no cores to spare for working it off. G1 with huge pages takes [about a sixth less CPU](../writer-cpu.md#the-second-profile) on the write path than the default, ZGC, and lengthens the tails of searches.
 
 ## OpenSearch under the cap
 
