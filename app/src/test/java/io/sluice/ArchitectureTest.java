@@ -45,7 +45,7 @@ final class ArchitectureTest {
             entry("write", "catalog cluster index mapping query runtime shard transport"),
             entry("search", "catalog cluster index mapping query runtime shard transport write"),
             entry("rest", "catalog cluster index mapping metrics query runtime search security shard transport write"),
-            entry("warmup", "catalog cluster index mapping rest search security shard transport write"),
+            entry("warmup", "catalog cluster index mapping rest runtime search security shard transport write"),
             entry("teststore", "blob security"),
             entry("launch", "security"),
             entry("client", "launch security"),
