@@ -7,7 +7,6 @@ import io.sluice.check.fault.Faults;
 import io.sluice.check.fault.Rig;
 import io.sluice.check.history.Event;
 import io.sluice.check.history.HistoryFile;
-import io.sluice.check.history.StoreJournal;
 import io.sluice.check.judge.Judge;
 import io.sluice.check.judge.Limits;
 import io.sluice.check.judge.Verdict;
@@ -85,7 +84,7 @@ public final class CheckCommand implements Callable<Integer> {
             run(rig, history, ports == null ? port : ports.first());
             awaitCleanup(rig, history, limits);
             try (HistoryFile stored = new HistoryFile(store)) {
-                StoreJournal.read(rig.journal()).forEach(stored::add);
+                rig.storeEvents().forEach(stored::add);
             }
         }
         Verdict verdict = Judge.judge(HistoryFile.read(List.of(clients, store)), limits);
@@ -99,17 +98,18 @@ public final class CheckCommand implements Callable<Integer> {
                 .filter(kind -> (only.isEmpty() || only.contains(kind)) && !without.contains(kind))
                 .toList();
         rig.start(
+                nodes,
                 List.of(
-                        "--nodes=" + nodes,
                         "--port=" + firstPort,
                         "--heap=768m",
                         "--processors=2",
-                        "--java-opts=-XX:TieredStopAtLevel=1",
+                        // Searches of these small segments then take the paths of large ones.
+                        "--java-opts=-XX:TieredStopAtLevel=1 -Dsluice.search.eager=" + (load.seed % 4 != 0),
                         "--node-arg=--cleanup-grace=" + grace.toMillis() + "ms",
                         "--node-arg=--replace-after=15s",
                         "--node-arg=--slow-start=10s",
                         "--store-arg=--seed=" + load.seed),
-                kinds.contains(FaultKind.CLOCK_JUMP));
+                kinds);
         Load clients = new Load("check", history, rig.nodes(), load.shards);
         say("load and faults for " + load.duration.toSeconds() + " s");
         try (Faults _ = new Faults(rig, kinds, load.seed, CheckCommand::say)) {
@@ -132,7 +132,7 @@ public final class CheckCommand implements Callable<Integer> {
     /** A bucket can be clean for a moment and then not, since files are stored again after two grace periods. */
     private static boolean isCleanAndAtRest(Rig rig, Limits limits) throws IOException {
         long restingSince = HistoryFile.now() - RESTING_GRACE_PERIODS * limits.grace();
-        List<Event> events = StoreJournal.read(rig.journal());
+        List<Event> events = rig.storeEvents();
         return events.stream().noneMatch(event -> event instanceof Event.Stored stored && stored.time() > restingSince)
                 && Judge.garbage(events, limits).isEmpty()
                 && rig.unfinishedUploads() == 0;

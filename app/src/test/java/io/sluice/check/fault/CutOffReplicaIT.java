@@ -40,14 +40,14 @@ final class CutOffReplicaIT {
         history = new HistoryFile(directory.resolve("history"));
         rig = new Rig(directory, history);
         rig.start(
+                4,
                 List.of(
-                        "--nodes=4",
                         "--coordinators=1",
                         "--port=" + ports.first(),
                         "--heap=512m",
                         "--processors=2",
                         "--java-opts=-XX:TieredStopAtLevel=1"),
-                false);
+                List.of());
         assertThat(rig.nodes()
                         .getFirst()
                         .send("PUT", "/items", "{\"settings\": {\"number_of_replicas\": 3}}")

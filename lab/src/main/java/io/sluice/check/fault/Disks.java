@@ -1,6 +1,5 @@
 package io.sluice.check.fault;
 
-import io.sluice.launch.Member;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -19,16 +18,16 @@ final class Disks {
 
     private Disks() {}
 
-    static void wipe(Member stopped) throws IOException {
-        IOUtils.rm(Path.of(stopped.dataDir()));
+    static void wipe(Path disk) throws IOException {
+        IOUtils.rm(disk);
+        Files.createDirectories(disk);
     }
 
     /** Keeps a copy for {@link #swapWithOld}. The process is running, so the copy may be torn. */
-    static void keepAsOld(Member member) throws IOException {
-        Path disk = Path.of(member.dataDir());
-        Files.createDirectories(old(member));
+    static void keepAsOld(Path disk) throws IOException {
+        Files.createDirectories(old(disk));
         for (Path file : files(disk)) {
-            Path copy = old(member).resolve(disk.relativize(file));
+            Path copy = old(disk).resolve(disk.relativize(file));
             Files.createDirectories(copy.getParent());
             try {
                 Files.copy(file, copy);
@@ -39,16 +38,14 @@ final class Disks {
     }
 
     /** Puts the old disk back. The present one becomes the next old one. */
-    static void swapWithOld(Member stopped) throws IOException {
-        Path disk = Path.of(stopped.dataDir());
-        Path aside = Files.move(Files.createDirectories(disk), Path.of(stopped.dataDir() + ".aside"));
-        Files.move(old(stopped), disk);
-        Files.move(aside, old(stopped));
+    static void swapWithOld(Path disk) throws IOException {
+        Path aside = Files.move(Files.createDirectories(disk), Path.of(disk + ".aside"));
+        Files.move(old(disk), disk);
+        Files.move(aside, old(disk));
     }
 
     /** Corrupts, truncates or deletes a few files, and says which. A node never reads its old scratch files. */
-    static List<String> damage(Member stopped, RandomGenerator random) throws IOException {
-        Path disk = Path.of(stopped.dataDir());
+    static List<String> damage(Path disk, RandomGenerator random) throws IOException {
         List<Path> files = files(disk);
         files.removeIf(file -> file.startsWith(disk.resolve("scratch")));
         Collections.shuffle(files, random);
@@ -77,8 +74,8 @@ final class Disks {
         return done;
     }
 
-    private static Path old(Member member) {
-        return Path.of(member.dataDir() + ".old");
+    private static Path old(Path disk) {
+        return Path.of(disk + ".old");
     }
 
     /** Unlike {@link Files#walk}, this bears files that vanish meanwhile. */

@@ -5,11 +5,14 @@ import io.sluice.check.fault.Network.Cut;
 import io.sluice.check.fault.Placement.Copy;
 import io.sluice.check.history.Event;
 import io.sluice.check.history.HistoryFile;
+import io.sluice.check.load.Http;
+import io.sluice.check.load.LargeReads;
 import io.sluice.check.load.Load;
 import io.sluice.json.Json;
-import io.sluice.launch.Member;
 import io.sluice.launch.Member.Role;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -23,12 +26,12 @@ final class Fault {
             {"errorRate": %s, "lostReplyRate": %s, "lateWriteRate": %2$s, "cutBodyRate": %2$s, "listDelayMs": 30000}""";
 
     /** What happens while something is broken. */
-    private interface Meanwhile {
+    interface Meanwhile {
         String run() throws IOException, InterruptedException;
     }
 
-    private interface DiskChange {
-        void apply(Member stopped) throws IOException;
+    interface DiskChange {
+        void apply(Path diskOfStoppedProcess) throws IOException;
     }
 
     private final Rig rig;
@@ -36,7 +39,7 @@ final class Fault {
     private final CountDownLatch over;
     private final List<String> nodes;
     private final List<String> coordinators;
-    private final Placement placement;
+    final Placement placement;
 
     Fault(Rig rig, RandomGenerator random, CountDownLatch over) {
         this.rig = rig;
@@ -90,7 +93,36 @@ final class Fault {
                         () -> hold(5, 20));
             case MOVE -> move();
             case REPLICA_COUNT -> changeReplicas();
+            case STALLED_CATALOG ->
+                withRule(
+                        "{\"methods\": [\"PUT\"], \"keyPattern\": \"^catalog\", \"errorRate\": 1}", () -> hold(11, 20));
+            case PARTIAL_STORE ->
+                withRule(
+                        rule(node, any(List.of("DELETE", "LIST", "POST", "GET")), ".", "\"errorRate\": 1"),
+                        () -> hold(5, 20));
+            case FULL_DISK -> fillDisk();
+            case LARGE_READS ->
+                node + " answered " + LargeReads.send(rig.admin(node), Duration.ofSeconds(random.nextInt(4, 9))) + ". ";
+            case ROLLING_RESTART, LAME_WRITER, FLOOD -> throw new IllegalArgumentException(kind + " runs alone");
         };
+    }
+
+    /** The node is given a primary first, and a merge that does not fit afterwards. It may have to start so, too. */
+    private String fillDisk() throws IOException, InterruptedException {
+        String node = nodes.getLast();
+        String moved = placement.copies().stream()
+                .filter(copy -> copy.primary() && copy.index().equals(Load.BUSY_INDEX))
+                .findFirst()
+                .map(copy -> move(copy, node))
+                .orElse("");
+        hold(2, 4);
+        long left = any(List.of(0L, 300_000L, 3_000_000L));
+        rig.smallDisk().fill(left);
+        rig.admin(node).send("POST", "/" + Load.BUSY_INDEX + "/_forcemerge?max_num_segments=1", "");
+        String restart = hold(2, 8) + (random.nextInt(3) == 0 ? killed(List.of(node), _ -> {}, () -> "") : "");
+        hold(4, 10);
+        rig.smallDisk().free();
+        return "%s had %d bytes free. %s%s".formatted(node, left, moved, restart);
     }
 
     private String strikeSuccessor(String dead) throws IOException, InterruptedException {
@@ -154,18 +186,17 @@ final class Fault {
         return times + " times. ";
     }
 
-    private String killed(List<String> names, DiskChange change, Meanwhile meanwhile)
-            throws IOException, InterruptedException {
+    String killed(List<String> names, DiskChange change, Meanwhile meanwhile) throws IOException, InterruptedException {
         if (!rig.claim(names)) return "";
         for (String name : names) rig.cluster.kill(name);
         String more = meanwhile.run();
-        for (String name : names) change.apply(rig.cluster.member(name));
+        for (String name : names) change.apply(rig.disk(name));
         rig.launch(names);
         rig.release(names);
         return "killed " + names + ". " + more;
     }
 
-    private String terminate(String name) throws IOException, InterruptedException {
+    String terminate(String name) throws IOException, InterruptedException {
         if (!rig.claim(List.of(name))) return "";
         rig.cluster.terminate(name);
         rig.launch(List.of(name));
@@ -212,14 +243,14 @@ final class Fault {
         return done;
     }
 
-    private String withRule(String rule, Meanwhile meanwhile) throws IOException, InterruptedException {
+    String withRule(String rule, Meanwhile meanwhile) throws IOException, InterruptedException {
         rig.changeStoreRules(rules -> rules.add(rule));
         String more = meanwhile.run();
         rig.changeStoreRules(rules -> rules.remove(rule));
         return rule + ". " + more;
     }
 
-    private static String rule(String client, String method, String keys, String effect) {
+    static String rule(String client, String method, String keys, String effect) {
         return "{\"clients\": [\"%s\"], \"methods\": [\"%s\"], \"keyPattern\": \"%s\", %s}"
                 .formatted(client, method, keys, effect);
     }
@@ -230,19 +261,21 @@ final class Fault {
             boolean ofPrimary = random.nextInt(3) > 0;
             List<Copy> candidates =
                     copies.stream().filter(copy -> !ofPrimary || copy.primary()).toList();
-            Copy copy = any(candidates.isEmpty() ? copies : candidates);
-            ObjectNode move = Json.object()
-                    .put("index", copy.index())
-                    .put("shard", copy.shard())
-                    .put("from_node", copy.node())
-                    .put("to_node", any(nodes));
-            if (rig.admin(any(nodes))
-                    .send("POST", "/_cluster/reroute", "{\"commands\": [{\"move\": " + move + "}]}")
-                    .ok()) {
-                return "moved " + (copy.primary() ? "p " : "r ") + move + ". ";
-            }
+            String moved = move(any(candidates.isEmpty() ? copies : candidates), any(nodes));
+            if (!moved.isEmpty()) return moved;
         }
         return "";
+    }
+
+    private String move(Copy copy, String to) {
+        ObjectNode move = Json.object()
+                .put("index", copy.index())
+                .put("shard", copy.shard())
+                .put("from_node", copy.node())
+                .put("to_node", to);
+        Http.Answer answer =
+                rig.admin(any(nodes)).send("POST", "/_cluster/reroute", "{\"commands\": [{\"move\": " + move + "}]}");
+        return answer.ok() ? "moved " + (copy.primary() ? "p " : "r ") + move + ". " : "";
     }
 
     private String changeReplicas() {
@@ -255,13 +288,13 @@ final class Fault {
     }
 
     /** Waits for some seconds between the two, or until the run is over. */
-    private String hold(double least, double most) throws InterruptedException {
+    String hold(double least, double most) throws InterruptedException {
         var _ = over.await((long) (1000 * random.nextDouble(least, most)), TimeUnit.MILLISECONDS);
         return "";
     }
 
     /** Draws one number whatever the size, so that the cluster's state does not shift later draws. */
-    private <T> T any(List<T> choices) {
+    <T> T any(List<T> choices) {
         return choices.get((int) (random.nextDouble() * choices.size()));
     }
 

@@ -23,5 +23,17 @@ public enum FaultKind {
     STALLED_FETCH,
     STALLED_PUBLISH,
     MOVE,
-    REPLICA_COUNT
+    REPLICA_COUNT,
+    STALLED_CATALOG,
+    PARTIAL_STORE,
+    FULL_DISK,
+    LARGE_READS,
+    ROLLING_RESTART,
+    LAME_WRITER,
+    FLOOD;
+
+    /** Whether it waits for a healthy cluster, and no other fault runs beside it. */
+    boolean runsAlone() {
+        return this == ROLLING_RESTART || this == LAME_WRITER || this == FLOOD;
+    }
 }

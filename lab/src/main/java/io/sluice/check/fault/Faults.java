@@ -12,6 +12,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +25,7 @@ public final class Faults implements AutoCloseable {
     private static final int LANES = 2;
     private static final int LONGEST_GAP_MILLIS = 6000;
 
+    private final ReadWriteLock cluster = new ReentrantReadWriteLock(true);
     private final Rig rig;
     private final Consumer<String> progress;
     private final CountDownLatch over = new CountDownLatch(1);
@@ -32,13 +36,16 @@ public final class Faults implements AutoCloseable {
         this.rig = rig;
         this.progress = progress;
         for (Member member : rig.cluster.members()) {
-            if (member.role() != Member.Role.STORE) Disks.keepAsOld(member);
+            if (member.role() != Member.Role.STORE) Disks.keepAsOld(rig.disk(member.name()));
         }
         SplittableRandom random = new SplittableRandom(seed);
         List<FaultKind> deck = new ArrayList<>(kinds);
         Collections.shuffle(deck, random);
         for (int lane = 0; lane < LANES && !deck.isEmpty(); lane++) {
-            List<FaultKind> order = List.copyOf(deck);
+            boolean first = lane == 0;
+            List<FaultKind> order =
+                    deck.stream().filter(kind -> first || !kind.runsAlone()).toList();
+            if (order.isEmpty()) continue;
             SplittableRandom own = random.split();
             lanes.add(CompletableFuture.runAsync(
                     () -> runLane(order, own), Thread.ofPlatform().daemon()::start));
@@ -51,16 +58,28 @@ public final class Faults implements AutoCloseable {
             for (int dealt = 0; !over.await(random.nextInt(LONGEST_GAP_MILLIS), TimeUnit.MILLISECONDS); dealt++) {
                 rig.reviveCrashed();
                 FaultKind kind = deck.get(dealt % deck.size());
-                long start = HistoryFile.now();
-                String detail = new Fault(rig, random.split(), over).inject(kind);
-                if (detail.isEmpty()) continue;
-                long end = HistoryFile.now();
-                rig.history.add(new Event.Fault(start, end, kind.name().toLowerCase(Locale.ROOT), detail));
-                progress.accept("%s for the last %.1f s: %s".formatted(kind, (end - start) / 1e6, detail));
+                Lock turn = kind.runsAlone() ? cluster.writeLock() : cluster.readLock();
+                turn.lock();
+                try {
+                    if (over.getCount() > 0) inject(kind, random.split());
+                } finally {
+                    turn.unlock();
+                }
             }
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException("cannot inject a fault", e);
         }
+    }
+
+    private void inject(FaultKind kind, SplittableRandom random) throws IOException, InterruptedException {
+        long start = HistoryFile.now();
+        String detail = kind.runsAlone()
+                ? new Ordeal(rig, random, over).inject(kind)
+                : new Fault(rig, random, over).inject(kind);
+        if (detail.isEmpty()) return;
+        long end = HistoryFile.now();
+        rig.history.add(new Event.Fault(start, end, kind.name().toLowerCase(Locale.ROOT), detail));
+        progress.accept("%s for the last %.1f s: %s".formatted(kind, (end - start) / 1e6, detail));
     }
 
     /** Cuts short the faults under way, and returns once everything is healed and started. */

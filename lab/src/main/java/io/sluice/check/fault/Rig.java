@@ -17,8 +17,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A local cluster whose processes reach each other only through a {@link Network}. Clients reach them directly. */
 public final class Rig implements Closeable {
@@ -32,32 +34,61 @@ public final class Rig implements Closeable {
     final Network network;
     final WallClocks clocks;
     final HistoryFile history;
+    private final Path directory;
     private final Path journal;
     private final Map<String, String> proxies = new HashMap<>();
     private final List<String> storeRules = new ArrayList<>();
     private final Set<String> claimed = new HashSet<>();
     private final Thread killOnExit = new Thread(this::killAll);
+    private @Nullable SmallDisk smallDisk;
+    private @Nullable JournalFollower follower;
 
     /** The directory must be absolute. */
     public Rig(Path directory, HistoryFile history) {
         this.history = history;
+        this.directory = directory;
         cluster = new LocalCluster(directory);
         network = new Network(port -> SocketOwners.find(cluster.nodes(), port));
         clocks = new WallClocks(directory);
         journal = directory.resolve("store-journal.jsonl");
     }
 
-    /** Starts the cluster, with options of {@code sluice up}. */
-    public void start(List<String> options, boolean settableClocks) throws IOException, InterruptedException {
-        List<String> all = new ArrayList<>(
-                List.of("--coordinators=3", "--store-arg=--journal=" + journal, "--store-arg=--journal-bodies"));
+    /** Starts the cluster, with options of {@code sluice up}, and with what those faults need. */
+    public void start(int nodes, List<String> options, List<FaultKind> faults)
+            throws IOException, InterruptedException {
+        List<String> all = new ArrayList<>(List.of(
+                "--nodes=" + nodes,
+                "--coordinators=3",
+                "--store-arg=--journal=" + journal,
+                "--store-arg=--journal-bodies"));
         all.addAll(options);
         Runtime.getRuntime().addShutdownHook(killOnExit);
-        cluster.up(ClusterOptions.parse(all), member -> wire(member, settableClocks));
+        if (faults.contains(FaultKind.FULL_DISK)) smallDisk = new SmallDisk(directory.resolve("small-disk"));
+        cluster.up(ClusterOptions.parse(all), member -> {
+            Member wired = wire(member, faults.contains(FaultKind.CLOCK_JUMP));
+            return smallDisk != null && member.name().equals("node-" + nodes) ? onSmallDisk(wired) : wired;
+        });
+        follower = new JournalFollower(
+                journal,
+                () -> admin(STORE).get("/_admin/health").ok()
+                        ? cluster.member(STORE).pid()
+                        : 0);
     }
 
-    public Path journal() {
-        return journal;
+    /** What the store has done so far. Call it only once the faults have ended. */
+    public List<Event> storeEvents() throws IOException {
+        return Objects.requireNonNull(follower).events();
+    }
+
+    /** That of the last node. */
+    SmallDisk smallDisk() {
+        return Objects.requireNonNull(smallDisk);
+    }
+
+    /** A process's data, as this process can reach it. */
+    Path disk(String name) {
+        Path disk = Path.of(cluster.member(name).dataDir());
+        return smallDisk != null && disk.equals(smallDisk.dataDirectory(name)) ? smallDisk.fromOutside(disk) : disk;
     }
 
     public List<Http> nodes() {
@@ -116,7 +147,9 @@ public final class Rig implements Closeable {
 
     @Override
     public void close() throws IOException {
+        if (follower != null) follower.close();
         if (!proxies.isEmpty()) killAll();
+        if (smallDisk != null) smallDisk.close();
         Runtime.getRuntime().removeShutdownHook(killOnExit);
         network.close();
         clocks.close();
@@ -132,6 +165,15 @@ public final class Rig implements Closeable {
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException("cannot stop the cluster", e);
         }
+    }
+
+    private Member onSmallDisk(Member node) {
+        String dataDir = smallDisk().dataDirectory(node.name()).toString();
+        List<String> arguments = new ArrayList<>(node.arguments());
+        Collections.replaceAll(arguments, node.dataDir(), dataDir);
+        Map<String, String> environment = new HashMap<>(node.environment());
+        environment.putAll(smallDisk().environment());
+        return new Member(node.name(), node.role(), 0, node.url(), dataDir, node.log(), arguments, environment);
     }
 
     /** The store and the coordinators come first, so their proxies exist when a node needs them. */

@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -40,7 +39,7 @@ final class WallClocks implements Closeable {
         set(name, 0);
         return Map.of(
                 "JAVA_HOME",
-                standInJdk().toString(),
+                StandInJdk.create(directory.resolve("clock-jdk"), JAVA),
                 "CLOCK_JDK",
                 System.getProperty("java.home"),
                 "CLOCK_LIBRARY",
@@ -74,20 +73,6 @@ final class WallClocks implements Closeable {
         for (String pid : Files.readAllLines(pids())) {
             Files.deleteIfExists(Path.of("/dev/shm/faketime_shm_" + pid));
             Files.deleteIfExists(Path.of("/dev/shm/sem.faketime_sem_" + pid));
-        }
-    }
-
-    private Path standInJdk() {
-        Path jdk = directory.resolve("clock-jdk");
-        if (Files.exists(jdk)) return jdk;
-        try {
-            Path java = Files.writeString(
-                    Files.createDirectories(jdk.resolve("bin")).resolve("java"), JAVA);
-            Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
-            Files.copy(Path.of(System.getProperty("java.home"), "release"), jdk.resolve("release"));
-            return jdk;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

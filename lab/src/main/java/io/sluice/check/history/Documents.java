@@ -3,7 +3,7 @@ package io.sluice.check.history;
 import java.util.Base64;
 import java.util.SplittableRandom;
 
-/** The documents that the checker writes. Everything in one follows from its id and stamps. */
+/** The parts of a {@link Listing} that give it bulk and weight. */
 public final class Documents {
     private static final String LARGE = "large-";
     private static final int LARGE_PAD_BYTES = 150_000;
@@ -21,13 +21,13 @@ public final class Documents {
     }
 
     public static int weight(String stamp) {
-        return stamp.hashCode() & 0xFFFF;
+        return new SplittableRandom(stamp.hashCode()).nextInt(1 << 16);
     }
 
     /** Random, so that it does not compress. */
-    public static String pad(String id, String base) {
+    public static String pad(String id, String seed) {
         byte[] bytes = new byte[isLarge(id) ? LARGE_PAD_BYTES : SMALL_PAD_BYTES];
-        new SplittableRandom(base.hashCode()).nextBytes(bytes);
+        new SplittableRandom(seed.hashCode()).nextBytes(bytes);
         return Base64.getEncoder().encodeToString(bytes);
     }
 }

@@ -24,9 +24,14 @@ public sealed interface Event {
      *
      * @param stamp of the last write
      * @param base stamp of the last write that was not an update
-     * @param intact whether the rest of the source is what {@code base} sent
+     * @param priced stamp of the last write that set the prices
+     * @param intact whether the source is the {@link Listing} of these stamps
      */
-    record Doc(String id, Revision revision, String stamp, String base, boolean intact) {}
+    record Doc(String id, Revision revision, String stamp, String base, String priced, boolean intact) {
+        public Listing listing() {
+            return new Listing(id, stamp, base, priced);
+        }
+    }
 
     enum Action {
         INDEX,
@@ -71,13 +76,15 @@ public sealed interface Event {
      * @param large whether it asks for the large documents too
      * @param maxStalenessMillis 0 for none
      * @param token the sequence numbers that its token stands for
+     * @param fixed whether it is a scroll or a point in time
      */
     record Query(
             List<String> shards,
             @Nullable String onlyNode,
             boolean large,
             long maxStalenessMillis,
-            Map<String, Long> token) {}
+            Map<String, Long> token,
+            boolean fixed) {}
 
     /**
      * A search and its answer.
@@ -88,6 +95,50 @@ public sealed interface Event {
      */
     record Search(Call call, long readAt, Query query, List<View> views, long total, long weight, long stalenessMillis)
             implements Event {}
+
+    /** A hit: the stamp of its last write, and the value that it was sorted by. */
+    record Row(String stamp, long key) {}
+
+    /** A shopper's search and its answer, from the checkpoints with those sequence numbers. */
+    record Selection(
+            Call call,
+            Question question,
+            Map<String, Long> maxSeqNos,
+            long total,
+            List<Row> rows,
+            Map<String, Long> facets)
+            implements Event {}
+
+    /** A request that, if applied, leaves a mark that no other does: an id in an index, or a name in the catalog. */
+    record Attempt(Call call, String scope, String mark) implements Event {
+        public static final String CATALOG = "catalog";
+    }
+
+    /**
+     * The marks of a scope.
+     *
+     * @param completeUntil it must have those that were acknowledged before this time
+     * @param marks each with a bit for every {@link Step} that it was indexed after
+     */
+    record Reading(Call call, String scope, long completeUntil, Map<String, Integer> marks) implements Event {}
+
+    /** One try at a numbered change: of an index's rules, or of an alias to that generation. */
+    record Step(Call call, String scope, int number) implements Event {}
+
+    /** A search of an alias, with the hits that it found of each generation. */
+    record AliasRead(Call call, String alias, Map<Integer, Integer> documents) implements Event {
+        /** In each generation. */
+        public static final int DOCUMENTS = 12;
+    }
+
+    /** A write that was sent after the deletion of its index was acknowledged. */
+    record LateWrite(Call call, String index) implements Event {}
+
+    /** A node of a healthy cluster was stopped with SIGTERM, and started again. No other fault ran until the end. */
+    record PlannedStop(String node, long start, long end) implements Event {}
+
+    /** The store failed some kind of write for one node of a healthy cluster. No other fault ran. */
+    record Lame(String node, long start, long end) implements Event {}
 
     /** The final reading of everything, after the faults. {@code failure} is empty if the cluster recovered. */
     record Audit(long start, long end, String failure) implements Event {}
@@ -122,7 +173,12 @@ public sealed interface Event {
     record Head(long time, String key, String writer, long counter, boolean sealed, List<Entry> entries)
             implements Stored {}
 
-    record Owner(long time, String key, String shard, long term, String writer, CheckpointId base) implements Stored {}
+    record Owner(long time, String key, String shard, long term, String writer, CheckpointId base) implements Stored {
+        /** Whether its index is deleted. */
+        public boolean tombstone() {
+            return writer.isEmpty();
+        }
+    }
 
     record Logged(String shard, long term, List<Long> seqNos) {}
 

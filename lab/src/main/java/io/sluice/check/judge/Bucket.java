@@ -72,7 +72,7 @@ final class Bucket {
     List<String> garbage() {
         Set<String> used = new HashSet<>();
         timelines.values().stream()
-                .filter(timeline -> !timeline.published.isEmpty())
+                .filter(timeline -> !timeline.published.isEmpty() && !timeline.deleted())
                 .forEach(timeline -> used.addAll(
                         timeline.published.lastEntry().getValue().manifest().keys()));
         return objects.values().stream()
@@ -150,11 +150,13 @@ final class Bucket {
                                 && entry.released());
         boolean sealed = head != null && head.sealed() && seals.containsKey(previous.writer());
         CheckpointId latest = timeline.published.isEmpty() ? CheckpointId.NONE : timeline.published.lastKey();
+        // A term that has published nothing has taken no write, so its own node may end it without a seal.
+        boolean fenced = owner.tombstone()
+                ? released || sealed || latest.term() < previous.term()
+                : (released || sealed) && owner.base().equals(latest);
         verdict.check(
                 Rule.FENCED_BEFORE_TAKEOVER,
-                owner.term() > previous.term()
-                        && (released || sealed)
-                        && owner.base().equals(latest),
+                owner.term() > previous.term() && !previous.tombstone() && fenced,
                 owner,
                 previous,
                 head,
@@ -174,6 +176,7 @@ final class Bucket {
         if (object == null) return;
         verdict.check(Rule.SEALS_ARE_FINAL, !isPermanent(object), delete);
         for (Use use : Objects.requireNonNullElse(uses.remove(delete.key()), List.<Use>of())) {
+            if (use.timeline.deleted()) continue;
             long supersededAt =
                     use.timeline.supersededAt(use.checkpoint.manifest().checkpoint());
             // The nodes' clocks may run 1% fast.

@@ -1,10 +1,15 @@
 package io.sluice.check.judge;
 
 import io.sluice.check.history.Event;
+import io.sluice.check.history.Event.AliasRead;
+import io.sluice.check.history.Event.Attempt;
 import io.sluice.check.history.Event.Doc;
 import io.sluice.check.history.Event.Get;
+import io.sluice.check.history.Event.Reading;
 import io.sluice.check.history.Event.Revision;
 import io.sluice.check.history.Event.Search;
+import io.sluice.check.history.Event.Selection;
+import io.sluice.check.history.Event.Step;
 import io.sluice.check.history.Event.View;
 import io.sluice.check.history.Event.Write;
 import java.util.Comparator;
@@ -15,6 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Judges a whole history: the events of every recorder, and those of the store in the order of its commits. */
 public final class Judge {
@@ -37,6 +44,8 @@ public final class Judge {
                 .toList();
         judge.fillLedgers(answered);
         judge.judgeClients(answered);
+        judge.judgeSelections();
+        judge.judgeStories();
         judge.judgeStore(answered);
         judge.judgeRun();
         return judge.verdict;
@@ -77,10 +86,32 @@ public final class Judge {
         for (Search search : all(Search.class)) {
             boolean ok = search.call().status() == 200;
             verdict.count(ok ? "searches_answered" : "searches_unanswered");
-            if (!ok) writeJudge(search.query().shards().getFirst()).judgeFailure(search.call());
+            if (!ok) WriteJudge.judgeFailure(search.call(), verdict);
         }
         new SearchJudge(this::ledger, this::hits, verdict, limits)
                 .judge(answered, all(Write.class), all(Event.Refresh.class));
+    }
+
+    private void judgeSelections() {
+        SelectionJudge judge = new SelectionJudge(this::ledger, verdict);
+        for (Selection selection : all(Selection.class)) {
+            if (selection.call().status() == 200) judge.judge(selection);
+            else WriteJudge.judgeFailure(selection.call(), verdict);
+        }
+    }
+
+    private void judgeStories() {
+        var steps = grouped(Step.class, Step::scope);
+        var readings = grouped(Reading.class, Reading::scope);
+        grouped(Attempt.class, Attempt::scope)
+                .forEach((scope, attempts) -> new MarkJudge(
+                                attempts, steps.getOrDefault(scope, List.of()), verdict, limits)
+                        .judge(readings.getOrDefault(scope, List.of())));
+        grouped(AliasRead.class, AliasRead::alias)
+                .forEach((alias, reads) ->
+                        reads.forEach(new AliasJudge(steps.getOrDefault(alias, List.of()), verdict, limits)::judge));
+        for (Event.LateWrite write : all(Event.LateWrite.class))
+            verdict.check(Rule.DELETED_TAKES_NO_WRITE, write.call().status() / 100 != 2, write);
     }
 
     private void judgeStore(List<Search> answered) {
@@ -111,6 +142,9 @@ public final class Judge {
             verdict.check(Rule.RECOVERS, audit.failure().isEmpty(), audit);
             verdict.keepHighest("recovery_ms", (audit.end() - audit.start()) / Limits.MILLI);
         }
+        ServiceJudge service = new ServiceJudge(all(Write.class), all(Get.class), all(Search.class), verdict);
+        all(Event.PlannedStop.class).forEach(service::judge);
+        all(Event.Lame.class).forEach(service::judge);
         all(Event.Crash.class).forEach(crash -> verdict.check(Rule.NO_CRASH, false, crash));
         all(Event.Fault.class).forEach(_ -> verdict.count("faults"));
     }
@@ -129,6 +163,10 @@ public final class Judge {
 
     private List<Doc> hits(View view) {
         return Objects.requireNonNull(contents.get(view.contents()), "the history lacks the hits of a search");
+    }
+
+    private <T> Map<String, List<T>> grouped(Class<T> type, Function<T, String> key) {
+        return all(type).stream().collect(Collectors.groupingBy(key));
     }
 
     private <T> List<T> all(Class<T> type) {

@@ -6,6 +6,7 @@ import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Doc;
 import io.sluice.check.history.Event.Revision;
 import io.sluice.check.history.Event.Write;
+import io.sluice.check.history.Listing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's writes in the order of their sequence numbers, pieced together from acknowledgments and reads. A write
@@ -49,7 +51,8 @@ final class Ledger {
     private final NavigableMap<Long, Applied> bySeqNo = new TreeMap<>();
     private final Map<String, NavigableMap<Long, Applied>> byId = new TreeMap<>();
     private final Map<String, Highwater> knownById = new HashMap<>();
-    private final Map<String, Set<String>> basesSeen = new HashMap<>();
+    private final Map<String, Set<Listing>> listingsSeen = new HashMap<>();
+    private final Map<Long, Listing> results = new HashMap<>();
     private final Map<String, List<Write>> inDoubtById = new HashMap<>();
     private final TreeSet<Long> holes = new TreeSet<>();
 
@@ -92,7 +95,7 @@ final class Ledger {
         verdict.check(Rule.ONLY_SENT_WRITES, possible, read, doc, write);
         if (write == null) return;
         learn(new Applied(write, doc.revision()), read);
-        basesSeen.computeIfAbsent(doc.stamp(), _ -> new HashSet<>()).add(doc.base());
+        listingsSeen.computeIfAbsent(doc.stamp(), _ -> new HashSet<>()).add(doc.listing());
     }
 
     private void learn(Applied applied, Call evidence) {
@@ -152,9 +155,30 @@ final class Ledger {
         return byId.getOrDefault(id, Collections.emptyNavigableMap());
     }
 
-    /** The bases that reads showed for a write. */
-    Set<String> basesSeen(Write write) {
-        return basesSeen.getOrDefault(write.change().stamp(), Set.of());
+    /** What reads showed as the result of a write. */
+    Set<Listing> listingsSeen(Write write) {
+        return listingsSeen.getOrDefault(write.change().stamp(), Set.of());
+    }
+
+    void noteResult(Applied write, Listing result) {
+        results.put(write.seqNo(), result);
+    }
+
+    /** Every listing as of a sequence number that was read by a time, or null if a write in doubt leaves one unknown. */
+    @Nullable
+    List<Listing> listingsAt(long seqNo, long readBy) {
+        Set<String> ids = new HashSet<>(ids());
+        ids.addAll(inDoubtById.keySet());
+        List<Listing> listings = new ArrayList<>();
+        for (String id : ids) {
+            var last = historyOf(id).floorEntry(seqNo);
+            if (mayHide(id, last == null ? -1 : last.getKey(), seqNo, readBy, _ -> true)) return null;
+            if (last == null || last.getValue().deletes()) continue;
+            Listing listing = results.get(last.getKey());
+            if (listing == null) return null;
+            listings.add(listing);
+        }
+        return listings;
     }
 
     /** The sequence number of an id's last write that was known before a time, or -1. */

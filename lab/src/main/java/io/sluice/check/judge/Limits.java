@@ -12,6 +12,7 @@ public record Limits(long clocks, long grace) {
     static final long MILLI = 1000;
     static final long SECOND = 1000 * MILLI;
     static final long STALENESS = 10 * SECOND;
+    static final long CATALOG_AGE = 30 * SECOND;
     static final long MARKER_LIFE = 60 * SECOND;
     /** The store notes a write's time before it has synced it, and so before readers can see it. */
     static final long COMMIT = 500 * MILLI;

@@ -9,6 +9,8 @@ public enum Promise {
     P5,
     REFRESH,
     TOKEN,
+    CATALOG,
+    SERVICE,
     RECOVERY,
     CLEANUP
 }

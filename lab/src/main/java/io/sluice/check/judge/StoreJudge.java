@@ -78,14 +78,13 @@ record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits lim
         verdict.check(Rule.FRESH_ENOUGH, leastAge <= limit, search, "superseded at " + supersededAt);
         boolean bounded =
                 asked == 0 || (search.stalenessMillis() >= 0 && leastAge <= search.stalenessMillis() * Limits.MILLI);
-        boolean pointInTime = search.readAt() != call.start();
-        if (!pointInTime)
+        if (!search.query().fixed())
             verdict.check(
                     Rule.HONEST_AGE,
                     claimed >= 0 && leastAge <= claimed && claimed <= limit && bounded,
                     search,
                     "superseded at " + supersededAt);
-        else verdict.count("point_in_time_views");
+        else verdict.count("fixed_views");
         if (asked == 0)
             verdict.keepHighest("stalest_answer_ms", Math.max(0, call.start() - supersededAt) / Limits.MILLI);
 

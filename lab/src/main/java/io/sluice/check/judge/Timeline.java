@@ -43,6 +43,11 @@ final class Timeline {
         return owners.isEmpty() ? null : owners.lastEntry().getValue();
     }
 
+    boolean deleted() {
+        Owner owner = owner();
+        return owner != null && owner.tombstone();
+    }
+
     Published publish(long time, Manifest manifest) {
         Published checkpoint = new Published(time, manifest);
         published.put(manifest.checkpoint(), checkpoint);

@@ -7,6 +7,7 @@ import io.sluice.check.history.Event.Doc;
 import io.sluice.check.history.Event.Get;
 import io.sluice.check.history.Event.Revision;
 import io.sluice.check.history.Event.Write;
+import io.sluice.check.history.Listing;
 import io.sluice.check.judge.Ledger.Applied;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +29,7 @@ record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
             } else if (call.error().startsWith("document_missing")) {
                 judgeRefusal(write, state -> !exists(state));
             } else {
-                judgeFailure(call);
+                judgeFailure(call, verdict);
             }
         }
     }
@@ -50,12 +51,12 @@ record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
                     get,
                     ledger.historyOf(get.id()).get(latest));
         } else {
-            judgeFailure(call);
+            judgeFailure(call, verdict);
         }
     }
 
     /** The checker sends only valid requests, so no other 4xx is right, such as that the index does not exist. */
-    void judgeFailure(Call call) {
+    static void judgeFailure(Call call, Verdict verdict) {
         verdict.check(Rule.DOCUMENTED_STATUS, call.status() <= 0 || call.status() == 429 || call.status() >= 500, call);
         if (call.status() == 500) verdict.count("internal_errors");
     }
@@ -76,7 +77,7 @@ record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
 
     private void judgeHistory(String id) {
         Applied previous = null;
-        String base = null;
+        Listing before = null;
         for (Applied applied : ledger.historyOf(id).values()) {
             Write write = applied.write();
             Highwater.Mark earlier = ledger.known.before(write.call().start());
@@ -85,15 +86,22 @@ record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
                     id, previous == null ? -1 : previous.seqNo(), applied.seqNo(), Long.MAX_VALUE / 2, _ -> true);
             boolean patches =
                     write.change().action() == Action.UPDATE || write.change().action() == Action.UPSERT;
-            String expected = !patches
-                    ? write.change().stamp()
-                    : !sure ? null : exists(previous) ? base : write.change().stamp();
-            Set<String> seen = ledger.basesSeen(write);
-            boolean rightBase = seen.size() <= 1 && (expected == null || seen.isEmpty() || seen.contains(expected));
-            if (sure || !rightBase)
+            String stamp = write.change().stamp();
+            Listing expected = !patches || (sure && !exists(previous))
+                    ? Listing.of(id, stamp)
+                    : sure && before != null ? before.updatedBy(stamp) : null;
+            Set<Listing> seen = ledger.listingsSeen(write);
+            boolean rightSource = seen.size() <= 1 && (expected == null || seen.isEmpty() || seen.contains(expected));
+            if (sure || !rightSource)
                 verdict.check(
-                        Rule.FOLLOWS_PREDECESSOR, rightBase && follows(applied, previous), applied, previous, seen);
-            base = expected != null ? expected : seen.stream().findAny().orElse(null);
+                        Rule.FOLLOWS_PREDECESSOR,
+                        rightSource && follows(applied, previous),
+                        applied,
+                        previous,
+                        seen,
+                        expected);
+            before = expected != null ? expected : seen.stream().findAny().orElse(null);
+            if (before != null) ledger.noteResult(applied, before);
             previous = applied;
         }
     }

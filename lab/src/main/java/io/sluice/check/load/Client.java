@@ -8,28 +8,20 @@ import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Change;
 import io.sluice.check.history.Event.Doc;
-import io.sluice.check.history.Event.Query;
 import io.sluice.check.history.Event.Revision;
-import io.sluice.check.history.Event.View;
 import io.sluice.check.history.HistoryFile;
+import io.sluice.check.history.Listing;
 import io.sluice.check.load.Http.Answer;
-import io.sluice.id.CheckpointId;
 import io.sluice.json.Json;
-import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each kind of request and records it. Safe for any thread. */
+/** Sends each kind of request about documents, and records it. Safe for any thread. */
 final class Client {
     private static final int DYNAMIC_FIELDS = 40;
 
@@ -40,7 +32,6 @@ final class Client {
 
     private final HistoryFile history;
     private final Map<String, Shard> shards;
-    private final Set<String> recordedContents = ConcurrentHashMap.newKeySet();
     private final Map<String, Revision> lastPuts = new ConcurrentHashMap<>();
     private volatile Seen lastSeen = Seen.NOTHING;
 
@@ -51,6 +42,10 @@ final class Client {
 
     Seen lastSeen() {
         return lastSeen;
+    }
+
+    void saw(Seen seen) {
+        lastSeen = seen;
     }
 
     @Nullable
@@ -92,22 +87,8 @@ final class Client {
             if (action != Action.DELETE) lines.append(body(change)).append('\n');
         }
         Answer answer = node.send("POST", "/_bulk?refresh=" + refresh, lines.toString());
-        Call call = answer.call();
-        for (int i = 0; i < changes.size(); i++) {
-            if (answer.ok()) {
-                JsonNode item =
-                        answer.body().path("items").required(i).elements().next();
-                Call itemCall = new Call(
-                        call.node(),
-                        call.start(),
-                        call.end(),
-                        item.path("status").asInt(),
-                        Http.error(item));
-                recordWrite(itemCall, changes.get(i), refresh, item);
-            } else {
-                recordWrite(call, changes.get(i), refresh, answer.body());
-            }
-        }
+        for (int i = 0; i < changes.size(); i++)
+            recordWrite(answer.callOfItem(i), changes.get(i), refresh, answer.item(i));
     }
 
     /** Returns whether it got an answer about the document. */
@@ -124,90 +105,6 @@ final class Client {
         history.add(new Event.Refresh(
                 answer.call(), done ? all.stream().map(Shard::name).toList() : List.of()));
         return done;
-    }
-
-    /** Reads every match on some shards of one index. {@code token} is the text of the query's. */
-    Call search(Http node, Query query, String token) {
-        List<Shard> asked = query.shards().stream().map(this::shard).toList();
-        String numbers = asked.stream().map(shard -> "" + shard.number()).collect(Collectors.joining(","));
-        String path = "/%s/_search?checkpoints=true&token=%s&preference=_shards:%s"
-                        .formatted(asked.getFirst().index(), token, numbers)
-                + (query.onlyNode() == null ? "" : "|_only_nodes:" + query.onlyNode())
-                + (query.maxStalenessMillis() == 0 ? "" : "&max_staleness=" + query.maxStalenessMillis() + "ms");
-        Answer answer = node.send("POST", path, searchBody(query).toString());
-        List<View> views = recordSearch(answer.call(), query, answer);
-        if (answer.ok()) {
-            Map<String, Long> seqNos = new TreeMap<>(query.token());
-            views.forEach(view -> seqNos.merge(view.shard(), view.maxSeqNo(), Math::max));
-            lastSeen = new Seen(answer.body().required("token").asText(), seqNos);
-        }
-        return answer.call();
-    }
-
-    /** Opens a point in time on a whole index and reads it later. It must answer as a search would have at its opening. */
-    void searchLater(Http node, List<Shard> all, Duration delay) {
-        Answer opened = node.send("POST", "/" + all.getFirst().index() + "/_search/point_in_time?keep_alive=20s", "");
-        if (!opened.ok()) return;
-        String id = opened.body().required("pit_id").asText();
-        LockSupport.parkNanos(delay.toNanos());
-        Query query = new Query(all.stream().map(Shard::name).toList(), null, false, 0, Map.of());
-        ObjectNode body = searchBody(query).set("pit", Json.object().put("id", id));
-        Answer answer = node.send("POST", "/_search?checkpoints=true", body.toString());
-        // A fault may lose the view.
-        if (answer.call().status() != 404) recordSearch(answer.ok() ? opened.call() : answer.call(), query, answer);
-        node.send(
-                "DELETE",
-                "/_search/point_in_time",
-                Json.object().put("pit_id", id).toString());
-    }
-
-    private static ObjectNode searchBody(Query query) {
-        ObjectNode body = Json.object()
-                .put("size", 10_000)
-                .put("version", true)
-                .put("seq_no_primary_term", true)
-                .put("track_total_hits", true);
-        body.withObject("/aggs/weight/sum").put("field", "weight");
-        if (!query.large()) body.withObject("/query/term").put("large", false);
-        return body;
-    }
-
-    private List<View> recordSearch(Call chosenIn, Query query, Answer answer) {
-        JsonNode body = answer.body();
-        String uuid = query.shards().getFirst().split("\\.", -1)[0];
-        List<View> views = body.path("checkpoints")
-                .valueStream()
-                .map(checkpoint -> view(uuid, checkpoint, body.at("/hits/hits")))
-                .toList();
-        history.add(new Event.Search(
-                chosenIn,
-                answer.call().start(),
-                query,
-                views,
-                body.at("/hits/total/value").asLong(),
-                body.at("/aggregations/weight/value").asLong(),
-                body.path("staleness_millis").asLong(-1)));
-        return views;
-    }
-
-    private View view(String uuid, JsonNode checkpoint, JsonNode hits) {
-        String shard = uuid + "." + checkpoint.path("shard").asInt();
-        List<Doc> docs = hits.valueStream()
-                .filter(hit -> hit.at("/_source/shard").asText().equals(shard))
-                .map(Client::doc)
-                .sorted(Comparator.comparing(Doc::id))
-                .toList();
-        String digest = UUID.nameUUIDFromBytes(Json.toBytes(docs)).toString();
-        if (recordedContents.add(digest)) history.add(new Event.Contents(digest, docs));
-        CheckpointId id = new CheckpointId(
-                checkpoint.path("term").asLong(), checkpoint.path("number").asLong());
-        return new View(
-                shard,
-                checkpoint.path("node").asText(),
-                id,
-                checkpoint.required("max_seq_no").asLong(),
-                checkpoint.path("age_millis").asLong(-1),
-                digest);
     }
 
     private @Nullable Revision recordWrite(Call call, Change change, String refresh, JsonNode answer) {
@@ -230,12 +127,8 @@ final class Client {
     private static String body(Change change) {
         String stamp = change.stamp();
         int weight = Documents.weight(stamp);
-        ObjectNode patch = Json.object().put("stamp", stamp).put("weight", weight);
-        ObjectNode source = patch.deepCopy()
-                .put("base", stamp)
-                .put("shard", change.shard())
-                .put("large", Documents.isLarge(change.id()))
-                .put("pad", Documents.pad(change.id(), stamp));
+        ObjectNode patch = Listing.patch(change.id(), stamp);
+        ObjectNode source = Listing.of(change.id(), stamp).source(change.shard());
         // Now and then a new field, so that the mapping changes under faults too.
         if (weight % 199 == 0) source.put("extra" + weight % DYNAMIC_FIELDS, weight);
         // Without this, an update that was applied twice would pass as a no-op.
@@ -248,14 +141,15 @@ final class Client {
         };
     }
 
-    private static Doc doc(JsonNode hit) {
-        String id = hit.path("_id").asText();
+    static Doc doc(JsonNode hit) {
         JsonNode source = hit.path("_source");
-        String stamp = source.path("stamp").asText();
-        String base = source.path("base").asText();
-        boolean intact = source.path("pad").asText().equals(Documents.pad(id, base))
-                && source.path("weight").asInt() == Documents.weight(stamp);
-        return new Doc(id, revision(hit), stamp, base, intact);
+        Listing listing = new Listing(
+                hit.path("_id").asText(),
+                "" + source.path("stamp").asLong(),
+                "" + source.path("base").asLong(),
+                "" + source.path("priced").asLong());
+        return new Doc(
+                listing.id(), revision(hit), listing.stamp(), listing.base(), listing.priced(), listing.isIn(source));
     }
 
     private static Revision revision(JsonNode json) {

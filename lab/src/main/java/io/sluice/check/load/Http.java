@@ -7,6 +7,7 @@ import io.sluice.check.history.HistoryFile;
 import io.sluice.json.Json;
 import io.sluice.security.Security;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -16,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -45,6 +47,18 @@ public final class Http {
     public record Answer(Call call, JsonNode body) {
         public boolean ok() {
             return call.status() / 100 == 2;
+        }
+
+        /** The call with the outcome of one item of a bulk, if the bulk was answered. */
+        Call callOfItem(int position) {
+            if (!ok()) return call;
+            JsonNode item = item(position);
+            return new Call(
+                    call.node(), call.start(), call.end(), item.path("status").asInt(), error(item));
+        }
+
+        JsonNode item(int position) {
+            return ok() ? body.path("items").required(position).elements().next() : body;
         }
     }
 
@@ -76,18 +90,18 @@ public final class Http {
         return name;
     }
 
+    Http withPatience(Duration other) {
+        return new Http(name, url, other, session);
+    }
+
     public Answer get(String path) {
         return send("GET", path, "");
     }
 
     public Answer send(String method, String path, String body) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path.replace("|", "%7C")))
-                .method(method, body.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(body))
-                .header("Content-Type", "application/json");
-        if (session.authorization() != null) request.header("Authorization", session.authorization());
         long start = HistoryFile.now();
         try {
-            var response = exchange(request.build());
+            var response = exchange(request(method, path, body).build());
             long end = HistoryFile.now();
             JsonNode json = Json.MAPPER.readTree(response.body());
             return new Answer(new Call(name, start, end, response.statusCode(), error(json)), json);
@@ -96,6 +110,33 @@ public final class Http {
             int status = e instanceof ConnectException ? Event.NOT_SENT : Event.NO_ANSWER;
             return new Answer(new Call(name, start, HistoryFile.now(), status, e.toString()), Json.object());
         }
+    }
+
+    /** Posts, leaves a successful answer unread for the rest of a while, and hangs up. Returns the status. */
+    int sendAndStall(String path, String body, Duration hold) {
+        Instant end = Instant.now().plus(hold);
+        try {
+            var response = session.client()
+                    .send(
+                            request("POST", path, body)
+                                    .timeout(hold.abs().plusSeconds(5))
+                                    .build(),
+                            BodyHandlers.ofInputStream());
+            try (InputStream _ = response.body()) {
+                if (response.statusCode() == 200) Thread.sleep(Duration.between(Instant.now(), end));
+            }
+            return response.statusCode();
+        } catch (IOException | InterruptedException e) {
+            if (e instanceof InterruptedException) Thread.currentThread().interrupt();
+            return Event.NO_ANSWER;
+        }
+    }
+
+    private HttpRequest.Builder request(String method, String path, String body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path.replace("|", "%7C")))
+                .method(method, body.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(body))
+                .header("Content-Type", "application/json");
+        return session.authorization() == null ? request : request.header("Authorization", session.authorization());
     }
 
     /** The limit covers the body too, since a machine that loses power in the middle of one closes no connection. */

@@ -27,7 +27,7 @@ public final class Load {
     public static final String IDLE_INDEX = "check-idle";
 
     private static final int REQUESTS_IN_FLIGHT_PER_NODE = 100;
-    private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
+    static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
     private static final String PROBE_ID = "internal-0";
 
     private final HistoryFile history;
@@ -35,9 +35,12 @@ public final class Load {
     private final List<Shard> busy;
     private final List<Shard> idle;
     private final Client client;
+    private final Searcher searcher;
     private final Traffic traffic;
+    private final Errands errands;
     private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
+    private volatile String stuckStory = "";
 
     /** Creates and fills the indices. The name must be unique among the recorders of a run. */
     public Load(String name, HistoryFile history, List<Http> nodes, int shards) {
@@ -46,8 +49,10 @@ public final class Load {
         busy = Shard.create(nodes.getFirst(), BUSY_INDEX, shards);
         idle = Shard.create(nodes.getFirst(), IDLE_INDEX, 1);
         client = new Client(history, Stream.concat(busy.stream(), idle.stream()).toList());
-        traffic = new Traffic(name, client, nodes, busy, idle);
-        for (Shard shard : busy) fill(shard, Documents::isLarge);
+        searcher = new Searcher(history, client::saw);
+        errands = new Errands(name, history, nodes);
+        traffic = new Traffic(name, client, searcher, nodes, busy, idle);
+        for (Shard shard : busy) fill(shard, id -> Documents.isLarge(id) || id.startsWith(Traffic.LASTING));
         for (Shard shard : idle) fill(shard, id -> !Documents.isLarge(id));
     }
 
@@ -67,6 +72,7 @@ public final class Load {
         List<Semaphore> room = nodes.stream()
                 .map(_ -> new Semaphore(REQUESTS_IN_FLIGHT_PER_NODE))
                 .toList();
+        startStories(new SplittableRandom(~seed));
         long start = System.nanoTime();
         for (long due = 0; due < duration.toNanos(); due += 1_000_000_000L / requestsPerSecond) {
             Thread.sleep(Duration.ofNanos(start + due - System.nanoTime()));
@@ -85,10 +91,32 @@ public final class Load {
         }
     }
 
+    private void startStories(SplittableRandom random) {
+        SplittableRandom ofRules = random.split();
+        Runnable ruleStories = () -> {
+            while (!errands.ending()) new RuleStory(errands, ofRules).run();
+        };
+        for (Runnable story : List.of(
+                ruleStories,
+                new AliasStory(errands, random.split())::run,
+                new RefusalStory(errands, random.split())::run)) {
+            requests.execute(() -> {
+                try {
+                    story.run();
+                } catch (Errands.Stuck e) {
+                    stuckStory = "a change to an index still fails: " + e.getMessage();
+                } catch (RuntimeException e) {
+                    failure.compareAndSet(null, e);
+                }
+            });
+        }
+    }
+
     /** Call it once the faults have ended. */
     public void audit() throws InterruptedException {
         long start = HistoryFile.now();
         Instant deadline = Instant.now().plus(RECOVERY_LIMIT);
+        errands.end(deadline);
         requests.close();
         if (failure.get() != null) throw new IllegalStateException("a request could not be recorded", failure.get());
         String trouble = "";
@@ -100,7 +128,7 @@ public final class Load {
             trouble = audit(node, busy);
             if (trouble.isEmpty()) trouble = audit(node, idle);
         }
-        history.add(new Event.Audit(start, HistoryFile.now(), trouble));
+        history.add(new Event.Audit(start, HistoryFile.now(), trouble + stuckStory));
     }
 
     /** Returns what does not work yet, or nothing. */
@@ -124,9 +152,10 @@ public final class Load {
         if (!client.refresh(node, shards)) return index + " cannot be refreshed";
         for (JsonNode copy : copies) {
             Shard shard = shards.get(copy.path("shard").asInt());
-            Call search = client.search(
+            Call search = searcher.search(
                     node,
-                    new Query(List.of(shard.name()), copy.path("node").asText(), true, 0, Map.of()),
+                    List.of(shard),
+                    new Query(List.of(shard.name()), copy.path("node").asText(), true, 0, Map.of(), false),
                     Seen.NOTHING.token());
             if (search.status() != 200) return copy + " does not serve: " + search.error();
         }

@@ -1,6 +1,7 @@
 package io.sluice.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.check.history.Listing;
 import io.sluice.check.load.Http.Answer;
 import java.util.List;
 import java.util.SortedMap;
@@ -18,10 +19,7 @@ record Shard(String index, int number, String name, String routing) {
     static List<Shard> create(Http node, String index, int count) {
         Answer created = node.send("PUT", "/" + index, """
             {"settings": {"number_of_shards": %d, "number_of_replicas": 2},
-             "mappings": {"properties": {
-               "shard": {"type": "keyword"}, "large": {"type": "boolean"}, "weight": {"type": "long"},
-               "stamp": {"type": "keyword"}, "base": {"type": "keyword"},
-               "pad": {"type": "keyword", "index": false, "doc_values": false, "ignore_above": 1}}}}""".formatted(count));
+             "mappings": %s}""".formatted(count, Listing.MAPPING));
         if (!created.call().error().startsWith("resource_already_exists")) require(created);
         require(node.get("/_cluster/health/" + index + "?wait_for_status=green&timeout=60s"));
         JsonNode settings =

@@ -5,9 +5,11 @@ import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.Change;
 import io.sluice.check.history.Event.Query;
 import io.sluice.check.history.Event.Revision;
+import io.sluice.check.history.Question;
 import io.sluice.check.load.Client.Seen;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -18,23 +20,28 @@ import org.jspecify.annotations.Nullable;
 final class Traffic {
     private static final int IDS_OF_EACH_KIND = 30;
     private static final int STALEST_VERSION_MILLIS = 20_000;
+    private static final int USUAL_QUESTIONS = 24;
     private static final int LONGEST_HOLD_MILLIS = 12_000;
+
+    /** These are updated and seldom replaced, so that their changes pile up in merged segments. */
+    static final String LASTING = "lasting-";
 
     /** Every id that is ever written. */
     static final List<String> IDS = IntStream.range(0, IDS_OF_EACH_KIND)
             .boxed()
-            .flatMap(n -> Stream.of("internal-" + n, "external-" + n, Documents.largeId(n)))
+            .flatMap(n -> Stream.of("internal-" + n, "external-" + n, LASTING + n, Documents.largeId(n)))
             .toList();
 
-    private final String recorder;
     private final Client client;
+    private final Searcher searcher;
     private final List<Http> nodes;
     private final List<Shard> busy;
     private final List<Shard> idle;
-    private final AtomicLong stamps = new AtomicLong();
+    private final AtomicLong stamps;
 
-    Traffic(String recorder, Client client, List<Http> nodes, List<Shard> busy, List<Shard> idle) {
-        this.recorder = recorder;
+    Traffic(String recorder, Client client, Searcher searcher, List<Http> nodes, List<Shard> busy, List<Shard> idle) {
+        this.stamps = new AtomicLong((recorder.hashCode() & 0xFFFFFFL) * 1_000_000_000);
+        this.searcher = searcher;
         this.client = client;
         this.nodes = nodes;
         this.busy = busy;
@@ -67,7 +74,19 @@ final class Traffic {
         } else if (draw < 900) {
             client.get(node, shard, any(IDS, random));
         } else if (draw < 905) {
-            client.searchLater(node, busy, Duration.ofMillis(random.nextInt(LONGEST_HOLD_MILLIS)));
+            searcher.searchLater(
+                    () -> any(nodes, random),
+                    busy,
+                    Duration.ofMillis(random.nextInt(LONGEST_HOLD_MILLIS)),
+                    question(random));
+        } else if (draw < 910) {
+            searcher.scroll(
+                    () -> any(nodes, random),
+                    busy,
+                    Duration.ofMillis(random.nextInt(LONGEST_HOLD_MILLIS / 4)),
+                    random.nextBoolean());
+        } else if (draw < 1300) {
+            searcher.select(node, random.nextBoolean() ? busy : List.of(shard), question(random));
         } else {
             search(node, random);
         }
@@ -88,13 +107,39 @@ final class Traffic {
                 onlyNode,
                 random.nextInt(100) == 0,
                 maxStalenessMillis,
-                seen.seqNos());
-        client.search(node, query, seen.token());
+                seen.seqNos(),
+                false);
+        searcher.search(node, shards, query, seen.token());
+    }
+
+    /** Half come from a small set, so that they repeat across checkpoints. */
+    private static Question question(RandomGenerator any) {
+        RandomGenerator random = any.nextBoolean() ? any : new SplittableRandom(any.nextInt(USUAL_QUESTIONS));
+        int facets = any(List.of(0, 1, 1, 3), random);
+        return new Question(
+                any(List.of(Question.Filter.values()), random),
+                random.nextInt(Question.PIVOTS),
+                any(List.of(Question.Order.values()), random),
+                random.nextBoolean(),
+                any(facets == 0 ? List.of(3, 10) : List.of(0, 0, 3, 10), random),
+                Stream.generate(() -> any(List.of(Question.Facet.values()), random))
+                        .limit(facets)
+                        .distinct()
+                        .toList());
     }
 
     private Change anyChange(RandomGenerator random) {
         Shard shard = any(busy, random);
         int number = random.nextInt(IDS_OF_EACH_KIND);
+        if (random.nextInt(3) == 0) {
+            String id = random.nextInt(4) == 0 ? Documents.largeId(number) : LASTING + number;
+            boolean replaces = !Documents.isLarge(id) && random.nextInt(20) == 0;
+            return change(
+                    shard,
+                    id,
+                    replaces ? Action.INDEX : Action.UPDATE,
+                    random.nextInt(8) == 0 ? client.lastPut(shard, id) : null);
+        }
         if (random.nextInt(3) == 0) {
             // Like a feed that arrives out of order, so that late writes meet delete markers.
             long version = System.currentTimeMillis() - random.nextInt(STALEST_VERSION_MILLIS);
@@ -117,7 +162,7 @@ final class Traffic {
     }
 
     private String nextStamp() {
-        return recorder + "-" + stamps.incrementAndGet();
+        return "" + stamps.incrementAndGet();
     }
 
     static <T> T any(List<T> choices, RandomGenerator random) {

@@ -21,6 +21,7 @@ import io.sluice.check.history.Event.Change;
 import io.sluice.check.history.Event.Doc;
 import io.sluice.check.history.Event.Query;
 import io.sluice.check.history.Event.Revision;
+import io.sluice.check.history.Listing;
 import io.sluice.id.CheckpointId;
 import java.time.Duration;
 import java.util.List;
@@ -87,7 +88,7 @@ final class JudgeTest {
     @Test
     void aDamagedSource() {
         assertThat(new Story()
-                        .get(5, new Doc("a", FIRST.revision(), "first", "first", false))
+                        .get(5, new Doc("a", FIRST.revision(), "first", "first", "first", false))
                         .broken())
                 .containsExactly(Rule.ONLY_SENT_WRITES);
     }
@@ -128,12 +129,18 @@ final class JudgeTest {
     @Test
     void anUpdateOfAnOldSource() {
         Revision third = new Revision(2, 1, 3);
-        Function<String, Set<Rule>> on = base -> withSecond()
-                .acknowledge(7, change("third", Action.UPDATE), "updated", third)
-                .get(9, new Doc("a", third, "third", base, true))
+        Function<Listing, Set<Rule>> on = seen -> withSecond()
+                .acknowledge(7, change(seen.stamp(), Action.UPDATE), "updated", third)
+                .get(9, new Doc("a", third, seen.stamp(), seen.base(), seen.priced(), true))
                 .broken();
-        assertThat(on.apply("second")).isEmpty();
-        assertThat(on.apply("first")).containsExactly(Rule.FOLLOWS_PREDECESSOR);
+        for (int stamp = 0; stamp < 10; stamp++) {
+            Listing right = Listing.of("a", "second").updatedBy("" + stamp);
+            assertThat(on.apply(right)).isEmpty();
+            assertThat(on.apply(new Listing("a", right.stamp(), "first", right.priced())))
+                    .containsExactly(Rule.FOLLOWS_PREDECESSOR);
+            assertThat(on.apply(new Listing("a", right.stamp(), "second", "first")))
+                    .containsExactly(Rule.FOLLOWS_PREDECESSOR);
+        }
     }
 
     @Test
@@ -200,7 +207,7 @@ final class JudgeTest {
                         .add(new Event.Search(call(5, 200, ""), at(5), PLAIN, List.of(), 0, 0, -1))
                         .broken())
                 .containsExactly(Rule.WHOLE_ANSWER);
-        Query pinned = new Query(List.of(SHARD), "node-2", true, 0, Map.of());
+        Query pinned = new Query(List.of(SHARD), "node-2", true, 0, Map.of(), false);
         assertThat(new Story()
                         .search(call(5, 200, ""), pinned, WITH_FIRST, 0, 0, FIRST)
                         .broken())

@@ -54,11 +54,11 @@ final class Story {
     }
 
     static Doc doc(String stamp, long seqNo, long version) {
-        return new Doc("a", new Revision(seqNo, 1, version), stamp, stamp, true);
+        return new Doc("a", new Revision(seqNo, 1, version), stamp, stamp, stamp, true);
     }
 
     static Query query(long maxStalenessMillis, Map<String, Long> token) {
-        return new Query(List.of(SHARD), null, true, maxStalenessMillis, token);
+        return new Query(List.of(SHARD), null, true, maxStalenessMillis, token, false);
     }
 
     static String pack(CheckpointId checkpoint) {

@@ -1,0 +1,108 @@
+package io.sluice.check.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.check.history.Event;
+import io.sluice.check.history.Event.AliasRead;
+import io.sluice.check.history.Event.Call;
+import io.sluice.check.history.Event.Step;
+import io.sluice.check.load.Http.Answer;
+import io.sluice.json.Json;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+
+/** Builds an index, swaps an alias over to it and deletes the one before, again and again, while the alias is searched. */
+final class AliasStory {
+    private static final int READERS = 2;
+
+    private final Errands errands;
+    private final RandomGenerator random;
+    private final String alias;
+    private volatile boolean reading = true;
+
+    AliasStory(Errands errands, RandomGenerator random) {
+        this.errands = errands;
+        this.random = random;
+        alias = errands.name("alias");
+    }
+
+    void run() {
+        try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                build(0);
+                swap(0, "");
+                for (int i = 0; i < READERS; i++) readers.execute(this::read);
+                for (int generation = 1; generation == 1 || !errands.ending(); generation++) replace(generation);
+            } finally {
+                reading = false;
+            }
+        }
+    }
+
+    private void replace(int generation) {
+        String old = index(generation - 1);
+        build(generation);
+        boolean inOneStep = generation > 1 && random.nextInt(3) == 0;
+        swap(
+                generation,
+                inOneStep
+                        ? "{'remove_index': {'index': '%s'}},".formatted(old)
+                        : "{'remove': {'index': '%s', 'alias': '%s'}},".formatted(old, alias));
+        if (errands.delete(old)) {
+            for (Call call : errands.bulk(errands.anyNode(), old, Map.of("late", "{}"), false)
+                    .values()) errands.history.add(new Event.LateWrite(call, old));
+        }
+        Errands.pause(random.nextInt(5000));
+    }
+
+    private void build(int generation) {
+        errands.create(
+                index(generation),
+                "'settings': {'number_of_shards': 2}, 'mappings': {'properties': {'generation': {'type': 'long'}}}");
+        Map<String, String> sources = new TreeMap<>();
+        for (int id = 0; id < AliasRead.DOCUMENTS; id++) sources.put("" + id, "{'generation': " + generation + "}");
+        errands.insist(
+                node -> errands.bulk(node, index(generation), sources, true).values().stream()
+                        .max(Comparator.comparing(call -> call.status() / 100 != 2))
+                        .map(worst -> new Answer(worst, Json.object()))
+                        .orElseThrow(),
+                Answer::ok);
+    }
+
+    private void swap(int generation, String removal) {
+        String body = "{'actions': [%s {'add': {'index': '%s', 'alias': '%s'}}]}"
+                .formatted(removal, index(generation), alias);
+        errands.insist(
+                node -> {
+                    Answer answer = Errands.send(node, "POST", "/_aliases?timeout=5s", body);
+                    errands.history.add(new Step(answer.call(), alias, generation));
+                    // An earlier try may have left nothing to remove.
+                    return answer.call().status() == 404
+                            ? node.get("/" + index(generation) + "/_alias/" + alias)
+                            : answer;
+                },
+                Answer::ok);
+    }
+
+    private void read() {
+        while (reading) {
+            Answer answer = Errands.send(
+                    errands.anyNode(),
+                    "POST",
+                    "/" + alias + "/_search",
+                    "{'size': 100, 'docvalue_fields': ['generation']}");
+            Map<Integer, Integer> documents = new TreeMap<>();
+            for (JsonNode hit : answer.body().at("/hits/hits"))
+                documents.merge(hit.at("/fields/generation/0").asInt(-1), 1, Integer::sum);
+            errands.history.add(new AliasRead(answer.call(), alias, documents));
+            Errands.pause(150);
+        }
+    }
+
+    private String index(int generation) {
+        return alias + "-" + generation;
+    }
+}

@@ -1,0 +1,146 @@
+package io.sluice.check.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.check.history.Event.Attempt;
+import io.sluice.check.history.Event.Call;
+import io.sluice.check.history.Event.Reading;
+import io.sluice.check.history.HistoryFile;
+import io.sluice.check.load.Http.Answer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the stories share: clients that change indices step by step, beside the main traffic. A step that is sent again
+ * may also land late, so every step must be harmless at any later time. Safe for any thread.
+ */
+final class Errands {
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final Duration PAUSE = Duration.ofMillis(300);
+
+    /** A step still fails, long after the faults have ended. */
+    static final class Stuck extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Stuck(String what) {
+            super(what);
+        }
+    }
+
+    final HistoryFile history;
+    private final List<Http> nodes;
+    private final AtomicLong marks = new AtomicLong();
+    private final String recorder;
+    private volatile @Nullable Instant deadline;
+
+    Errands(String recorder, HistoryFile history, List<Http> nodes) {
+        this.recorder = recorder;
+        this.history = history;
+        this.nodes = nodes.stream().map(node -> node.withPatience(PATIENCE)).toList();
+    }
+
+    /** Stories finish what they have begun, by the deadline. */
+    void end(Instant by) {
+        deadline = by;
+    }
+
+    boolean ending() {
+        return deadline != null;
+    }
+
+    /** A name that no other recorder or call gives. */
+    String name(String kind) {
+        return "check-" + kind + "-" + recorder + "-" + marks.incrementAndGet();
+    }
+
+    Http anyNode() {
+        return Traffic.any(nodes, ThreadLocalRandom.current());
+    }
+
+    /** Quotes in the body are single. */
+    static Answer send(Http node, String method, String path, String body) {
+        return node.send(method, path, body.replace('\'', '"'));
+    }
+
+    /** Tries on one node after another, until an answer will do. */
+    Answer insist(Function<Http, Answer> request, Predicate<Answer> done) {
+        while (true) {
+            Answer answer = request.apply(anyNode());
+            if (done.test(answer)) return answer;
+            Instant by = deadline;
+            if (by != null && Instant.now().isAfter(by)) throw new Stuck(answer.toString());
+            pause(PAUSE.toMillis());
+        }
+    }
+
+    Answer insist(String method, String path, String body) {
+        return insist(node -> send(node, method, path, body), Answer::ok);
+    }
+
+    /** The index has an alias for {@link #bulk}. {@code members} are those of the request's body. */
+    void create(String index, String members) {
+        String body = "{'aliases': {'%s-in': {}}, %s}".formatted(index, members);
+        insist(
+                node -> send(node, "PUT", "/" + index + "?timeout=5s", body),
+                answer -> answer.ok() || answer.call().error().startsWith("resource_already_exists"));
+    }
+
+    /** Returns whether the deletion was acknowledged, and not merely found done. */
+    boolean delete(String index) {
+        Answer answer = insist(
+                node -> node.send("DELETE", "/" + index, ""),
+                next -> next.ok() || next.call().status() == 404);
+        return answer.body().path("acknowledged").asBoolean();
+    }
+
+    /** Indexes sources by id, and gives each item's call. It goes by an alias, so that a late one creates no index. */
+    Map<String, Call> bulk(Http node, String index, Map<String, String> sources, boolean refresh) {
+        StringBuilder lines = new StringBuilder();
+        sources.forEach((id, source) -> lines.append("{'index': {'_id': '%s'}}\n%s\n".formatted(id, source)));
+        Answer answer =
+                send(node, "POST", "/" + index + "-in/_bulk?require_alias=true&refresh=" + refresh, lines.toString());
+        Map<String, Call> calls = new LinkedHashMap<>();
+        for (String id : sources.keySet()) calls.put(id, answer.callOfItem(calls.size()));
+        return calls;
+    }
+
+    /** As {@link #bulk}, and each id is recorded as a mark. Returns whether all were acknowledged. */
+    boolean insert(Http node, String index, Map<String, String> sources) {
+        Map<String, Call> calls = bulk(node, index, sources, false);
+        calls.forEach((id, call) -> history.add(new Attempt(call, index, id)));
+        return calls.values().stream().allMatch(call -> call.status() / 100 == 2);
+    }
+
+    /** Records the ids that a query finds, each with its score. */
+    Answer read(Http node, String index, String query, long completeUntil) {
+        Answer answer = send(
+                node, "POST", "/" + index + "/_search", "{'size': 10000, '_source': false, 'query': " + query + "}");
+        Map<String, Integer> found = new TreeMap<>();
+        for (JsonNode hit : answer.body().at("/hits/hits"))
+            found.put(hit.path("_id").asText(), hit.path("_score").asInt());
+        if (answer.ok()) history.add(new Reading(answer.call(), index, completeUntil, found));
+        return answer;
+    }
+
+    /** As {@link #read}, after a refresh. */
+    Answer readAll(Http node, String index, String query) {
+        Answer refresh = node.send("POST", "/" + index + "/_refresh", "");
+        return refresh.ok() ? read(node, index, query, refresh.call().start()) : refresh;
+    }
+
+    static void pause(long millis) {
+        try {
+            Thread.sleep(millis);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("stories are never interrupted", e);
+        }
+    }
+}

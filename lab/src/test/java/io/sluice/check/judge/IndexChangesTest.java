@@ -1,0 +1,118 @@
+package io.sluice.check.judge;
+
+import static io.sluice.check.judge.Story.NODE;
+import static io.sluice.check.judge.Story.WITH_FIRST;
+import static io.sluice.check.judge.Story.at;
+import static io.sluice.check.judge.Story.call;
+import static io.sluice.check.judge.Story.change;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.check.history.Event;
+import io.sluice.check.history.Event.Action;
+import io.sluice.check.history.Event.AliasRead;
+import io.sluice.check.history.Event.Attempt;
+import io.sluice.check.history.Event.Reading;
+import io.sluice.check.history.Event.Revision;
+import io.sluice.check.history.Event.Step;
+import io.sluice.id.CheckpointId;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** The rules about mappings, aliases, deleted indices and service, each broken and kept. */
+final class IndexChangesTest {
+    private static final Step STEP_AT_10 = new Step(call(10, 200, ""), "index", 0);
+    private static final int WHOLE = AliasRead.DOCUMENTS;
+
+    @Test
+    void aRefusalThatLeavesItsMark() {
+        assertThat(broken(write(5, 429), shows(0))).containsExactly(Rule.REFUSED_CHANGES_NOTHING);
+        assertThat(broken(write(5, 503), shows(0))).isEmpty();
+    }
+
+    @Test
+    void anAcknowledgedMarkThatIsMissing() {
+        Reading empty = new Reading(call(50, 200, ""), "index", at(20), Map.of());
+        assertThat(broken(write(5, 200), empty)).containsExactly(Rule.ACKNOWLEDGED_STAYS);
+        assertThat(broken(write(25, 200), empty)).isEmpty();
+    }
+
+    @Test
+    void aWriteIsIndexedByTheRulesOfItsTime() {
+        assertThat(broken(write(5, 200), STEP_AT_10, shows(0))).isEmpty();
+        assertThat(broken(write(5, 200), STEP_AT_10, shows(1))).containsExactly(Rule.INDEXED_BY_ITS_OWN_RULES);
+        assertThat(broken(write(15, 200), STEP_AT_10, shows(1))).isEmpty();
+        assertThat(broken(write(15, 200), STEP_AT_10, shows(0))).containsExactly(Rule.INDEXED_BY_ITS_OWN_RULES);
+    }
+
+    @Test
+    void aWriteThatRacesAStepGoesEitherWayButStaysSo() {
+        assertThat(broken(write(10, 200), STEP_AT_10, shows(0))).isEmpty();
+        assertThat(broken(write(10, 200), STEP_AT_10, shows(1))).isEmpty();
+        assertThat(broken(write(10, 200), STEP_AT_10, shows(0), shows(1)))
+                .containsExactly(Rule.INDEXED_BY_ITS_OWN_RULES);
+    }
+
+    @Test
+    void anAliasShowsOneWholeGenerationOfItsTime() {
+        assertThat(readsAlias(10, 200, Map.of(0, WHOLE))).isEmpty();
+        assertThat(readsAlias(10, 200, Map.of(1, WHOLE))).isEmpty();
+        assertThat(readsAlias(10, 503, Map.of())).isEmpty();
+        for (Set<Rule> broken : List.of(
+                readsAlias(10, 200, Map.of(0, WHOLE, 1, WHOLE)),
+                readsAlias(10, 200, Map.of(1, WHOLE - 1)),
+                readsAlias(10, 200, Map.of()),
+                readsAlias(10, 404, Map.of()),
+                readsAlias(5, 200, Map.of(1, WHOLE)),
+                readsAlias(15, 200, Map.of(0, WHOLE)))) assertThat(broken).containsExactly(Rule.ONE_GENERATION);
+    }
+
+    @Test
+    void aDeletedIndexIsFencedAndThenMayLoseItsObjects() {
+        assertThat(broken(new Event.LateWrite(call(5, 201, ""), "index"))).containsExactly(Rule.DELETED_TAKES_NO_WRITE);
+        assertThat(new Story().own(6, 2, "", CheckpointId.NONE).broken()).containsExactly(Rule.FENCED_BEFORE_TAKEOVER);
+        Story deleted = new Story().failOver(5).own(6, 3, "", CheckpointId.NONE);
+        assertThat(deleted.delete(7, Story.pack(WITH_FIRST)).broken()).isEmpty();
+        assertThat(deleted.own(8, 4, "w3", WITH_FIRST).broken()).containsExactly(Rule.FENCED_BEFORE_TAKEOVER);
+    }
+
+    @Test
+    void aPlannedStopFailsOnlyTheStoppedNodesClients() {
+        Function<String, Set<Rule>> stopping = node -> new Story()
+                .fail(6, change("second", Action.INDEX), 503, "")
+                .add(new Event.PlannedStop(node, at(5), at(10)))
+                .broken();
+        assertThat(stopping.apply(NODE)).isEmpty();
+        assertThat(stopping.apply("node-2")).containsExactly(Rule.PLANNED_STOP_FAILS_NOTHING);
+    }
+
+    @Test
+    void writesMustResumeWhileTheirNodeIsStillLame() {
+        Story story =
+                new Story().add(new Event.Lame(NODE, at(5), at(40))).fail(25, change("refused", Action.INDEX), 429, "");
+        assertThat(story.broken()).containsExactly(Rule.WRITES_LEAVE_A_LAME_NODE);
+        story.acknowledge(30, change("second", Action.INDEX), "updated", new Revision(1, 1, 2));
+        assertThat(story.broken()).isEmpty();
+    }
+
+    private static Set<Rule> readsAlias(double start, int status, Map<Integer, Integer> documents) {
+        return broken(
+                new Step(call(1, 200, ""), "alias", 0),
+                new Step(call(10, 200, ""), "alias", 1),
+                new AliasRead(call(start, status, ""), "alias", documents));
+    }
+
+    private static Attempt write(double start, int status) {
+        return new Attempt(call(start, status, ""), "index", "id");
+    }
+
+    private static Reading shows(int steps) {
+        return new Reading(call(50, 200, ""), "index", 0, Map.of("id", steps));
+    }
+
+    private static Set<Rule> broken(Event... events) {
+        return Judge.judge(List.of(events), new Limits(0, 0)).broken();
+    }
+}

@@ -1,0 +1,71 @@
+package io.sluice.check.judge;
+
+import static io.sluice.check.judge.Story.SHARD;
+import static io.sluice.check.judge.Story.call;
+import static io.sluice.check.judge.Story.change;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.check.history.Event;
+import io.sluice.check.history.Event.Action;
+import io.sluice.check.history.Event.Revision;
+import io.sluice.check.history.Event.Row;
+import io.sluice.check.history.Event.Selection;
+import io.sluice.check.history.Listing;
+import io.sluice.check.history.Question;
+import io.sluice.check.history.Question.Facet;
+import io.sluice.check.history.Question.Filter;
+import io.sluice.check.history.Question.Order;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Answers to a shopper after an update has changed a listing's prices. */
+final class SelectionJudgeTest {
+    private static final Listing OLD = Listing.of("a", "first");
+    private static final Listing NEW = IntStream.range(0, 100)
+            .mapToObj(stamp -> OLD.updatedBy("" + stamp))
+            .filter(listing -> listing.cents() != OLD.cents() && listing.stock() != OLD.stock())
+            .findFirst()
+            .orElseThrow();
+    private static final Question QUESTION = new Question(Filter.ALL, 0, Order.PRICE, false, 3, List.of(Facet.STOCKS));
+
+    @Test
+    void eachCheckpointHasItsOwnValues() {
+        assertThat(updated()
+                        .add(answer(0, 1, OLD, OLD))
+                        .add(answer(1, 1, NEW, NEW))
+                        .broken())
+                .isEmpty();
+        assertThat(updated().add(answer(0, 1, NEW, NEW)).broken()).containsExactly(Rule.EXACT_ORDER, Rule.EXACT_FACETS);
+    }
+
+    @Test
+    void aTotalAnOrderOrAFacetThatLagsAlone() {
+        assertThat(updated().add(answer(1, 2, NEW, NEW)).broken()).containsExactly(Rule.EXACT_MATCHES);
+        Listing oldPrice = new Listing("a", NEW.stamp(), "first", "first");
+        assertThat(updated().add(answer(1, 1, oldPrice, NEW)).broken()).containsExactly(Rule.EXACT_ORDER);
+        assertThat(updated().add(answer(1, 1, NEW, OLD)).broken()).containsExactly(Rule.EXACT_FACETS);
+    }
+
+    @Test
+    void aStateThatAWriteInDoubtMayHaveChangedIsNotJudged() {
+        Story story = new Story().fail(5, change(NEW.stamp(), Action.UPDATE), Event.NO_ANSWER, "");
+        assertThat(story.add(answer(1, 1, NEW, NEW)).broken()).isEmpty();
+        assertThat(story.add(answer(0, 1, NEW, OLD)).broken()).containsExactly(Rule.EXACT_ORDER);
+    }
+
+    private static Story updated() {
+        return new Story().acknowledge(5, change(NEW.stamp(), Action.UPDATE), "updated", new Revision(1, 1, 2));
+    }
+
+    private static Selection answer(long maxSeqNo, long total, Listing sorted, Listing counted) {
+        return new Selection(
+                call(8, 200, ""),
+                QUESTION,
+                Map.of(SHARD, maxSeqNo),
+                total,
+                List.of(new Row(sorted.stamp(), sorted.cents())),
+                Map.of("STOCKS " + counted.stock(), 1L));
+    }
+}
