@@ -48,8 +48,15 @@ byte written, acked, latestOps, latestTerm = 1;
 #define may_publish (!head[me].sealed)
 #endif
 
-/* Leaves the seal's slot in n, and adds the records before it to found. */
-inline seal_log(victim, found) {
+/* An answer that wrote nothing waits for a read of the head. */
+#ifdef BREAK_GET_WITHOUT_HEAD_READ
+#define may_answer_get true
+#else
+#define may_answer_get (!head[me].sealed)
+#endif
+
+/* Leaves the seal's slot in n. */
+inline seal_log(victim) {
   do
   :: atomic { slot(victim, n) == FREE ->
 #ifndef BREAK_NO_LOG_SEAL
@@ -57,7 +64,7 @@ inline seal_log(victim, found) {
 #endif
        break }
   :: atomic { slot(victim, n) == SEAL -> break }
-  :: atomic { slot(victim, n) != FREE && slot(victim, n) != SEAL -> found = found | slot(victim, n); n++ }
+  :: atomic { slot(victim, n) != FREE && slot(victim, n) != SEAL -> n++ }
   od
 }
 
@@ -99,11 +106,11 @@ idle:
 
 #ifdef BREAK_LOG_SEALED_BEFORE_HEAD
   n = head[o.writer].logStart;
-  seal_log(o.writer, ops);
+  seal_log(o.writer);
   head[o.writer].sealed = true;
 #else
   atomic { head[o.writer].sealed = true; n = head[o.writer].logStart }
-  seal_log(o.writer, ops);
+  seal_log(o.writer);
 #endif
 
   atomic {
@@ -113,28 +120,32 @@ released:
        o.ops = head[o.writer].ops; o.logOf = NOBODY; o.logFrom = 0; o.logTo = 0; ops = 0; n = 0
     :: has_entry(o.writer, o.term) && !head[o.writer].released ->
        o.ops = head[o.writer].ops; o.logOf = o.writer; o.logFrom = head[o.writer].logStart; o.logTo = n
-    :: else ->    /* it never published in its term, so the base stays, and its log is read again */
-       ops = 0;
+    :: else ->    /* it never published in its term, so the base stays, with its log */
 #ifdef BREAK_BASE_LOG_NOT_INHERITED
        o.logTo = o.logFrom;
 #endif
-       n = o.logFrom
+       n = 0
     fi
   }
+  atomic {
+    if
+#ifndef BREAK_NO_OWNER_CONDITION
+    :: owner.term != o.term -> forget_owner(); ops = 0; goto idle
+#endif
+    :: else ->
+       owner.term = o.term + 1; owner.writer = me; owner.ops = o.ops;
+       owner.logOf = o.logOf; owner.logFrom = o.logFrom; owner.logTo = o.logTo;
+       memory[me].term = owner.term; ops = o.ops; n = o.logFrom
+    fi
+  }
+
+  /* The log is replayed only now, so it may be read long after it was sealed. */
   do
   :: atomic { n < o.logTo && slot(o.logOf, n) != FREE && slot(o.logOf, n) != SEAL -> ops = ops | slot(o.logOf, n); n++ }
   :: atomic { n < o.logTo && (slot(o.logOf, n) == FREE || slot(o.logOf, n) == SEAL) ->
-       assert(latestTerm >= o.term);    /* a log is gone only once nobody needs it */
+       assert(latestTerm > memory[me].term);    /* a log is gone only once nobody needs it */
        forget_owner(); ops = 0; goto idle }
-#ifndef BREAK_NO_OWNER_CONDITION
-  :: atomic { n >= o.logTo && owner.term != o.term -> forget_owner(); ops = 0; goto idle }
-  :: atomic { n >= o.logTo && owner.term == o.term ->
-#else
-  :: atomic { n >= o.logTo ->
-#endif
-       owner.term = o.term + 1; owner.writer = me; owner.ops = o.ops;
-       owner.logOf = o.logOf; owner.logFrom = o.logFrom; owner.logTo = o.logTo;
-       memory[me].term = owner.term; ops = ops | o.ops; forget_owner(); break }
+  :: atomic { n >= o.logTo -> forget_owner(); break }
   od;
 
 #ifndef BREAK_WRITE_BEFORE_PUBLISH
@@ -146,6 +157,7 @@ serving:
   :: atomic { written < WRITES && me != 2 ->
        ops = ops | (1 << written);
        memory[me].record[memory[me].sent] = 1 << written; memory[me].sent++; written++ }
+  :: atomic { may_answer_get && !includes(ops, acked) -> assert(false) }
   :: atomic { may_publish -> publish(false) }
   :: atomic { may_publish && me != 2 -> publish(true);
 #ifndef BREAK_RESUME_AFTER_RELEASE
@@ -195,7 +207,7 @@ proctype Log(byte me) {
 
 /* Removes one writer's log. It may start again at any point, as after a crash. */
 proctype Janitor(byte w) {
-  byte n, ignored;
+  byte n;
 start:
 #ifdef BREAK_JUDGE_BEFORE_SEALING
   unneeded(w);
@@ -205,11 +217,11 @@ start:
   atomic { head[w].logEnd != OPEN || unneeded(w); n = head[w].logStart }
 #endif
   if
-  :: head[w].logEnd == OPEN -> seal_log(w, ignored)
+  :: head[w].logEnd == OPEN -> seal_log(w)
   :: else
   fi;
 #ifndef BREAK_LOG_END_NOT_NOTED
-  atomic { head[w].logEnd = (head[w].logEnd == OPEN -> n : head[w].logEnd); n = head[w].logEnd; ignored = 0 }
+  atomic { head[w].logEnd = (head[w].logEnd == OPEN -> n : head[w].logEnd); n = head[w].logEnd }
 #endif
 #ifdef BREAK_DELETE_SEAL
   n = OPEN;
@@ -218,7 +230,7 @@ start:
   :: atomic { n != 0 && slot(w, 0) != FREE -> slot(w, 0) = FREE }
   :: atomic { n != 1 && slot(w, 1) != FREE -> slot(w, 1) = FREE }
   :: atomic { n != 2 && slot(w, 2) != FREE -> slot(w, 2) = FREE }
-  :: atomic { n = 0; ignored = 0; goto start }
+  :: atomic { n = 0; goto start }
   od
 }
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public interface BlobStore {
     CompletableFuture<Blob> get(String key);
 
+    /** Up to that many of the first bytes of an object that is not empty, for a reader that does not know its size. */
+    CompletableFuture<Start> getStart(String key, int maxBytes);
+
     /** Streams a range into the sink, on a thread that may block. After a failure the sink holds a prefix. */
     CompletableFuture<Void> read(String key, long offset, long length, Sink sink);
 
@@ -40,6 +43,13 @@ public interface BlobStore {
     CompletableFuture<List<Upload>> listUploads();
 
     record Blob(byte[] bytes, String etag) {}
+
+    /** The length is the whole object's. */
+    record Start(byte[] bytes, long length) {
+        public boolean isWhole() {
+            return bytes.length == length;
+        }
+    }
 
     record Entry(String key, long length) {}
 

@@ -47,6 +47,16 @@ public final class Requests {
         }
     }
 
+    /** As {@link BlobStore#getStart}. Null if there is no such object. */
+    public BlobStore.@Nullable Start getStart(String key, int maxBytes) {
+        try {
+            return sender.read(maxBytes, hedging, store -> store.getStart(key, maxBytes));
+        } catch (BlobException e) {
+            if (e.kind() == BlobException.Kind.NOT_FOUND) return null;
+            throw e;
+        }
+    }
+
     /** Reads a range into the heap. */
     public byte[] read(String key, long offset, int length) {
         return sender.read(length, hedging, store -> {

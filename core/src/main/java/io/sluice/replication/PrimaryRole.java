@@ -12,10 +12,10 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.Claim;
 import io.sluice.replication.publish.Tenure;
 import io.sluice.replication.publish.Writer;
+import io.sluice.replication.takeover.ShardLog;
 import io.sluice.replication.takeover.Takeover;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -118,15 +118,15 @@ final class PrimaryRole implements Takeover.Order {
         highestTerm = owner.term();
         if (owner.isTombstone()) throw new CancellationException("its index is deleted");
         LOG.info(
-                "claimed {} in term {} with {} log records to replay",
+                "claimed {} in term {} with {} bytes of log to replay",
                 shard,
                 owner.term(),
-                won.records().size());
-        if (!loadAndHold(owner, won.records())) takeover.retireUnopened(shard, won.owner());
+                won.log().storedBytes());
+        if (!loadAndHold(owner, won.log())) takeover.retireUnopened(shard, won.owner());
     }
 
     /** Returns false if the index was deleted before the primary opened. */
-    private boolean loadAndHold(Owner owner, List<byte[]> records) {
+    private boolean loadAndHold(Owner owner, ShardLog log) {
         Copy copy = copy();
         Manifest base;
         try {
@@ -137,7 +137,7 @@ final class PrimaryRole implements Takeover.Order {
         }
         try {
             return Objects.requireNonNull(claimant)
-                    .hold(new Claim(shard, owner.term(), owner.base(), base, copy.storage(), records), opened -> {
+                    .hold(new Claim(shard, owner.term(), owner.base(), base, copy.storage(), log), opened -> {
                         tenure = opened;
                         onLayout();
                     });

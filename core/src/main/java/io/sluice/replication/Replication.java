@@ -32,7 +32,7 @@ public final class Replication {
     public Replication(NodeContext node) {
         this.node = node;
         this.follower = new Follower(node, this::onSealed);
-        this.takeover = new Takeover(node.fibers(), node.bucket());
+        this.takeover = new Takeover(node.fibers(), node.bucket(), node.logBytes());
     }
 
     public void start() {

@@ -1,9 +1,16 @@
 package io.sluice.shard;
 
 import java.io.IOException;
+import java.util.List;
 
 /** The writing side of one shard for one term. It refuses requests until {@link #start}. */
 public interface Primary {
+    /**
+     * Applies the next records of the log that the term starts from. The first ones may already be in its base. All calls come
+     * before the first capture.
+     */
+    void replay(List<byte[]> records) throws IOException;
+
     /** Called once the term's first checkpoint is published. It does not block. */
     void start();
 

@@ -11,6 +11,14 @@ public interface PrimaryLink {
     /** Throws a 429 while the log is full or checkpoints are not being published. Call it before applying a write. */
     void admit();
 
+    /**
+     * Completes when the log has room, or has been full for so long that {@link #admit} should refuse. A load that outruns
+     * publishing waits on it, and so is slowed down without a refusal.
+     */
+    default CompletableFuture<Void> room() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Completes once the record and all before it are in the remote log. Call it in the order of applying. */
     CompletableFuture<Void> append(byte[] record);
 

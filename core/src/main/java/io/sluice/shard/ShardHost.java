@@ -2,7 +2,6 @@ package io.sluice.shard;
 
 import io.sluice.id.ShardId;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node's disk and indexing side, as replication sees it. Methods may block, and run on worker threads. */
@@ -17,10 +16,8 @@ public interface ShardHost {
      * Opens a primary on the shard's open storage, which holds every file of {@code base}.
      *
      * @param base null for a new shard
-     * @param records the log to replay, in order. The first ones may already be in {@code base}.
      */
-    Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
-            throws IOException;
+    Primary promote(ShardId shard, long term, @Nullable Snapshot base, PrimaryLink link) throws IOException;
 
     /** Whether the shard's index is known to be deleted, which is final. It does not block. */
     boolean isDeleted(ShardId shard);

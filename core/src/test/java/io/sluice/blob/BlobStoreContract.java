@@ -78,6 +78,18 @@ public abstract class BlobStoreContract {
     }
 
     @Test
+    void theStartOfAnObjectComesWithItsLength() {
+        byte[] bytes = randomBytes(70_000, 1);
+        await(store().put(prefix + "a", Body.of(bytes), Condition.NONE));
+        for (int most : new int[] {1, 69_999, 70_000, 1_000_000}) {
+            BlobStore.Start start = await(store().getStart(prefix + "a", most));
+            assertThat(start.bytes()).isEqualTo(Arrays.copyOf(bytes, Math.min(most, bytes.length)));
+            assertThat(start.length()).isEqualTo(bytes.length);
+        }
+        assertThat(failureOf(store().getStart(prefix + "none", 1))).isEqualTo(Kind.NOT_FOUND);
+    }
+
+    @Test
     void readsExactlyTheRange() {
         byte[] bytes = randomBytes(600_000, 1);
         await(store().put(prefix + "a", Body.of(bytes), Condition.NONE));

@@ -4,6 +4,7 @@ import static io.sluice.option.Arguments.require;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.bench.bulk.StalledLoadCommand;
 import io.sluice.bench.measure.Report;
 import io.sluice.bench.measure.Results;
 import io.sluice.json.Json;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Option;
         description =
                 "Sends a marketplace's traffic to Sluice or OpenSearch, checks the answers and prints the figures.",
         sortOptions = false,
-        subcommands = {MergeCommand.class, PhasesCommand.class})
+        subcommands = {MergeCommand.class, PhasesCommand.class, StalledLoadCommand.class})
 public final class BenchCommand implements Callable<Integer> {
     private static final int PROGRESS_SECONDS = 5;
 

@@ -19,6 +19,11 @@ public record MeteredStore(BlobStore store, Priority priority, MeterRegistry met
     }
 
     @Override
+    public CompletableFuture<Start> getStart(String key, int maxBytes) {
+        return count("get", kind(key), store.getStart(key, maxBytes));
+    }
+
+    @Override
     public CompletableFuture<Void> read(String key, long offset, long length, Sink sink) {
         return count("get", kind(key), store.read(key, offset, length, sink));
     }

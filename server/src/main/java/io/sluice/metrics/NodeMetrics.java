@@ -56,7 +56,7 @@ public final class NodeMetrics {
                 "Store requests a second that this node may use",
                 () -> status.get().requestShare());
         gauge("log.interval.stretch", "Factor by which throttling has slowed the log", () -> logStretch);
-        gauge("log.unpublished.bytes", "Log that a takeover would replay", () -> writer.unpublishedLogBytes());
+        gauge("log.unpublished.bytes", "Log that a takeover would read", () -> writer.unpublishedLogBytes());
         gauge("cleanup.backlog.objects", "Log slots and packs that await deletion", () -> writer.cleanupBacklog());
         gauge(
                 "cleanup.held.checkpoints",

@@ -14,7 +14,6 @@ import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.primary.Primaries;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -23,12 +22,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Gives replication its Lucene shards. */
 final class LuceneHost implements ShardHost {
-    private static final Logger LOG = LoggerFactory.getLogger(LuceneHost.class);
+
     private static final long DEFAULT_REFRESH_MILLIS = 1_000;
 
     private final ShardDisk disk;
@@ -72,18 +69,9 @@ final class LuceneHost implements ShardHost {
     }
 
     @Override
-    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
-            throws IOException {
-        // The log may use fields that are newer than the base's mapping.
-        requireMapping(shard, Math.max(base == null ? 0 : base.mappingVersion(), Primaries.mappingVersion(records)));
-        long startNanos = System.nanoTime();
-        Primary primary =
-                primaries.promote(shard, Objects.requireNonNull(opened.get(shard)), term, base, records, link);
-        LOG.info(
-                "opened the primary of {} and replayed its log in {} ms",
-                shard,
-                (System.nanoTime() - startNanos) / 1_000_000);
-        return primary;
+    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, PrimaryLink link) throws IOException {
+        requireMapping(shard, base == null ? 0 : base.mappingVersion());
+        return primaries.promote(shard, Objects.requireNonNull(opened.get(shard)), term, base, link);
     }
 
     @Override

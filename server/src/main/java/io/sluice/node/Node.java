@@ -1,6 +1,7 @@
 package io.sluice.node;
 
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.blob.BlobException;
@@ -152,8 +153,14 @@ final class Node {
                 host,
                 options.cleanupGrace.toMillis(),
                 NodeContext.PACK_BYTES,
+                NodeContext.logBytesFor(
+                        Runtime.getRuntime().availableProcessors(),
+                        Runtime.getRuntime().maxMemory()),
                 status::onChange);
         replication = new Replication(context);
+        Gauge.builder("sluice.log.limit.bytes", context::logBytes)
+                .description("Unpublished log at which this node holds writes back")
+                .register(meters);
         LocalCopies copies = new ServedCopies(fibers, replication);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters);
         brake.watch(searches::delayNanos);

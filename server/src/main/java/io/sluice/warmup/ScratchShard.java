@@ -87,7 +87,9 @@ final class ScratchShard implements LocalCopies, Closeable {
     }
 
     private Primary promote() throws IOException {
-        return primaries.promote(id, storage, ++term, published, List.copyOf(log), new Link(log));
+        Primary opened = primaries.promote(id, storage, ++term, published, new Link(log));
+        opened.replay(List.copyOf(log));
+        return opened;
     }
 
     @Override

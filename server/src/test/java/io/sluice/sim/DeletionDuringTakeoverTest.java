@@ -76,7 +76,7 @@ final class DeletionDuringTakeoverTest {
     }
 
     private SimNode start(String name) {
-        var settings = new SimNode.Settings(1_000, 5_000, 1 << 20, 1 << 20);
+        var settings = new SimNode.Settings(1_000, 5_000, 1 << 20, 1 << 20, 1 << 20);
         var node =
                 new SimNode(world, name, settings, bucket, network, promises, shard -> deleted && shard.equals(DOOMED));
         nodes.add(node);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ModelPrimary implements Primary {
     private static final int SEGMENTS_BEFORE_MERGE = 4;
 
+    /** Padded, so that a slot of a few records is more than a takeover's first look at it brings. */
+    static final int RECORD_BYTES = 32;
+
     private final ModelStorage storage;
     private final long term;
     private final PrimaryLink link;
@@ -30,8 +33,7 @@ final class ModelPrimary implements Primary {
     private boolean serving;
     private boolean closed;
 
-    ModelPrimary(ModelStorage storage, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
-            throws IOException {
+    ModelPrimary(ModelStorage storage, long term, @Nullable Snapshot base, PrimaryLink link) throws IOException {
         this.storage = storage;
         this.term = term;
         this.link = link;
@@ -39,6 +41,10 @@ final class ModelPrimary implements Primary {
         this.operations = ModelStorage.operationsIn(storage.contents(segments).stream());
         this.seqNo = base == null ? -1 : base.maxSeqNo();
         storage.pin(segments, 1);
+    }
+
+    @Override
+    public void replay(List<byte[]> records) {
         for (byte[] record : records) {
             ByteBuffer fields = ByteBuffer.wrap(record);
             long recordSeqNo = fields.getLong();
@@ -69,7 +75,7 @@ final class ModelPrimary implements Primary {
         link.admit();
         apply(operation);
         long assigned = seqNo;
-        return link.append(ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+        return link.append(ByteBuffer.allocate(RECORD_BYTES)
                         .putLong(assigned)
                         .putInt(operation)
                         .array())

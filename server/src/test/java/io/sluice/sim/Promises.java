@@ -26,6 +26,8 @@ final class Promises implements SimBucket.Observer {
     private final List<SimNode> nodes;
     private final SortedMap<ShardId, ShardHistory> shards = new TreeMap<>();
     private final Set<String> sealedWriters = new HashSet<>();
+    private final StoredLogs logs = new StoredLogs();
+    private long longestLogBytes = Long.MAX_VALUE;
 
     Promises(World world, SimBucket bucket, List<SimNode> nodes, List<ShardId> shardIds) {
         this.world = world;
@@ -34,12 +36,18 @@ final class Promises implements SimBucket.Observer {
         shardIds.forEach(shard -> shards.put(shard, new ShardHistory()));
     }
 
+    void limitLogsTo(long bytes) {
+        longestLogBytes = bytes;
+    }
+
     ShardHistory history(ShardId shard) {
         return shards.get(shard);
     }
 
     @Override
     public void onPut(String key, byte[] bytes) {
+        long logBytes = logs.onPut(key, bytes);
+        require(logBytes <= longestLogBytes, () -> key + " leaves " + logBytes + " bytes of log to replay");
         if (key.endsWith("/owner")) {
             ShardHistory history = history(ShardId.parse(key.split("/", -1)[1]));
             long term = Owner.decode(bytes).term();

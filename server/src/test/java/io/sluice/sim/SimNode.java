@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A machine: its disk, and the production replication code of the process that now runs on it. */
 final class SimNode {
     /** What a run's nodes are configured with. The sizes are tiny, so that small files take the paths of large ones. */
-    record Settings(long refreshMillis, long graceMillis, long packBytes, long partBytes) {}
+    record Settings(long refreshMillis, long graceMillis, long packBytes, long partBytes, long logBytes) {}
 
     private final World world;
     private final String name;
@@ -116,6 +116,7 @@ final class SimNode {
                 this,
                 settings.graceMillis(),
                 settings.packBytes(),
+                settings.logBytes(),
                 () -> {});
         final Replication replication = new Replication(context);
         private final Map<ShardId, ModelStorage> storages = new HashMap<>();
@@ -146,11 +147,9 @@ final class SimNode {
         }
 
         @Override
-        public Primary promote(
-                ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link)
-                throws IOException {
+        public Primary promote(ShardId shard, long term, @Nullable Snapshot base, PrimaryLink link) throws IOException {
             requireMapping(shard, 0);
-            ModelPrimary primary = new ModelPrimary(storages.get(shard), term, base, records, link);
+            ModelPrimary primary = new ModelPrimary(storages.get(shard), term, base, link);
             primaries.put(shard, primary);
             return primary;
         }

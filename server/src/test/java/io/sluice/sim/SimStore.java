@@ -5,6 +5,7 @@ import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,12 @@ public final class SimStore implements BlobStore {
     @Override
     public CompletableFuture<Blob> get(String key) {
         return request(20, () -> bucket.get(key));
+    }
+
+    @Override
+    public CompletableFuture<Start> getStart(String key, int maxBytes) {
+        return get(key).thenApply(Blob::bytes)
+                .thenApply(bytes -> new Start(Arrays.copyOf(bytes, Math.min(maxBytes, bytes.length)), bytes.length));
     }
 
     @Override

@@ -50,7 +50,9 @@ final class Simulation {
                 world.pick(List.of(250L, 1_000L, 1_000L)),
                 world.pick(List.of(1_000L, 2_000L, 5_000L)),
                 world.pick(List.of(8L, 60L, 1L << 20)),
-                world.pick(List.of(200L, 1L << 20)));
+                world.pick(List.of(200L, 1L << 20)),
+                world.pick(List.of(512L, 2_048L, 1L << 20)));
+        promises.limitLogsTo(settings.logBytes() + ModelPrimary.RECORD_BYTES);
         for (int i = world.random().nextInt(2, 6); i > 0; i--)
             nodes.add(new SimNode(
                     world, "node" + i, settings, bucket, network, promises, learnsOfDeletionsLate(seed * 7 + i)));

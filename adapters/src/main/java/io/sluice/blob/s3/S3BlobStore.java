@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
@@ -73,6 +74,22 @@ public final class S3BlobStore implements BlobStore, Closeable {
                         ByteBuffer.allocate(Math.toIntExact(reply.response().contentLength()));
                 call.receive(reply, bytes.capacity(), bytes::put);
                 return new Blob(bytes.array(), reply.response().eTag());
+            });
+        });
+    }
+
+    @Override
+    public CompletableFuture<Start> getStart(String key, int maxBytes) {
+        return Call.start(threads, "GET the start of " + key, stallTimeout, call -> {
+            var reply = holderOf(key)
+                    .getObject(request -> request.bucket(bucket).key(key).range("bytes=0-" + (maxBytes - 1)));
+            return consume(reply, () -> {
+                long sent = reply.response().contentLength();
+                // HTTP lets a server answer a range with the whole object, and then it names none.
+                String served = Objects.requireNonNullElse(reply.response().contentRange(), "/" + sent);
+                ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(sent));
+                call.receive(reply, sent, bytes::put);
+                return new Start(bytes.array(), Long.parseLong(served.substring(served.indexOf('/') + 1)));
             });
         });
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cleanupGraceMillis how long an object stays after its last use. Other cleanup periods are multiples of it.
  * @param packBytes the largest merged segment that rides in a pack, which also sets how large a pack may grow
+ * @param logBytes how much log a writer keeps unpublished before it holds writes back
  * @param statusChanged asks for the node's status to be sent to the controller soon
  */
 public record NodeContext(
@@ -24,10 +25,19 @@ public record NodeContext(
         ShardHost host,
         long cleanupGraceMillis,
         long packBytes,
+        long logBytes,
         Runnable statusChanged) {
 
     /** One request moves this much in about 45 ms. */
     public static final long PACK_BYTES = 4L << 20;
+
+    /**
+     * What a node like this one replays, flushes and publishes in about half of the 10 s in which writes must resume. It is
+     * also the most that the log's uploads and replays keep in the heap.
+     */
+    public static long logBytesFor(int cores, long heapBytes) {
+        return Math.min(Math.clamp(cores, 4, 12) * (8L << 20), heapBytes / 10);
+    }
 
     /** More is quicker as several packs side by side, but each costs a request of the writer and of every follower. */
     public long fullPackBytes() {

@@ -33,7 +33,7 @@ final class Publisher {
     /** A change that is in no hurry waits this long for a refresh to carry it. */
     private static final long PIGGYBACK_MILLIS = 1_500;
 
-    /** Gets fill slots but cause no checkpoint. This many are worth a head, so that a takeover has little to read. */
+    /** A checkpoint can be published before its records' slots are stored. This many are worth a head of their own. */
     private static final long IDLE_SLOTS = 16;
 
     private final NodeContext node;
@@ -105,6 +105,7 @@ final class Publisher {
             if (tenure.roster().needsPublishing() || (!mayWait && tenure.differsFrom(stored))) return true;
         }
         long slotsFreed = logStart() - head().logStart();
+        if (slotsFreed > 0 && writer.log().isLong()) return true;
         return !mayWait
                 && (!forgottenTerms.isEmpty()
                         || slotsFreed >= (sinceHead > node.cleanupGraceMillis() ? 1 : IDLE_SLOTS));
@@ -139,6 +140,7 @@ final class Publisher {
         }
         head = new Stored<>(next, won.etag());
         headAt = node.now();
+        writer.log().onStartPublished(next.logStart());
         packsPublished = packsNamed;
         proposed.forEach(Tenure::onPublished);
         hints.announceHead(next, manifests, sentAt);

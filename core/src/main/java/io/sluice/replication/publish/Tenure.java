@@ -10,6 +10,7 @@ import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
 import io.sluice.shard.DeposedException;
+import io.sluice.shard.Freshness;
 import io.sluice.shard.Primary;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,6 @@ public final class Tenure {
     /** However rarely an index refreshes, a takeover should not have more log than this to read. */
     private static final long LONGEST_UNPUBLISHED_MILLIS = 30_000;
 
-    private static final long MOST_UNPUBLISHED_BYTES = 128L << 20;
     private static final long CHORES_EVERY_MILLIS = 1_000;
 
     private final NodeContext node;
@@ -101,7 +101,7 @@ public final class Tenure {
         if (releaseAsked) return;
         long asked = refreshesAsked;
         boolean forced = asked > refreshesDone;
-        boolean refresh = forced || node.now() >= due || writer.log().bytesSinceMark(shard) > MOST_UNPUBLISHED_BYTES;
+        boolean refresh = forced || node.now() >= due || writer.log().isPinnedBy(shard);
         boolean changed = primary.changed() || writer.log().mark(shard) != null;
         if (refresh && changed) {
             publishChanges(primary);
@@ -146,11 +146,15 @@ public final class Tenure {
         capturedFrom = null;
     }
 
-    /** For how long the oldest unpublished write has been overdue, pauses included. Any thread may call it. */
-    long overdueMillis() {
+    /** Why the shard takes no writes now, or null. A pause counts as a failure to publish. Any thread may call it. */
+    @Nullable
+    String refusal() {
         WriterLog.Mark oldest = capturedFrom;
         if (oldest == null) oldest = writer.log().mark(shard);
-        return oldest == null ? 0 : node.now() - oldest.dueAt();
+        long overdueMillis = oldest == null ? 0 : node.now() - oldest.dueAt();
+        if (overdueMillis <= Freshness.LIMIT_MILLIS) return writer.log().refusal();
+        return "shard " + shard + " has not been able to publish for " + overdueMillis + " ms (limit "
+                + Freshness.LIMIT_MILLIS + " ms), so new writes could not be searched";
     }
 
     void awaitVisible(long seqNo, boolean publishNow) {

@@ -2,7 +2,6 @@ package io.sluice.replication.publish;
 
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Fibers;
-import io.sluice.shard.Freshness;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import java.util.List;
@@ -12,16 +11,13 @@ import java.util.concurrent.CompletableFuture;
 record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements PrimaryLink {
     @Override
     public void admit() {
-        if (writer.log().full()) {
-            throw SluiceException.rejected(
-                    "the blob store is not keeping up with this node's log; retry with back-off");
-        }
-        long stalled = tenure.overdueMillis();
-        if (stalled > Freshness.LIMIT_MILLIS) {
-            throw SluiceException.rejected("shard " + tenure.shard() + " has not been able to publish for " + stalled
-                    + " ms (limit " + Freshness.LIMIT_MILLIS
-                    + " ms), so new writes could not be searched; retry with back-off");
-        }
+        String refusal = tenure.refusal();
+        if (refusal != null) throw SluiceException.rejected(refusal + "; retry with back-off");
+    }
+
+    @Override
+    public CompletableFuture<Void> room() {
+        return writer.log().room();
     }
 
     @Override

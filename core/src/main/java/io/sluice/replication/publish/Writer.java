@@ -7,6 +7,7 @@ import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
 import io.sluice.format.Manifest;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
@@ -57,7 +58,7 @@ public final class Writer {
         this.id = head.value().writer();
         this.phases = new RefreshPhases(node.now());
         Requests requests = node.bucket().requests(Priority.URGENT, this::running);
-        this.log = new WriterLog(node, id, requests, () -> onSealed("log"));
+        this.log = new WriterLog(node, id, requests, this::onSealed, this::onLogGrown);
         this.hints = new Hints(node, this, listener);
         this.packer = new Packer(node, this, requests, phases);
         this.publisher = new Publisher(node, this, hints, requests, head);
@@ -109,9 +110,13 @@ public final class Writer {
         onOpen.accept(tenure);
         Primary primary = null;
         try {
-            primary = promote(claim, tenure);
-            if (primary == null) return false;
-            claim.records().clear();
+            try {
+                primary = promote(claim, tenure);
+                replay(claim, primary);
+            } catch (RuntimeException e) {
+                if (node.host().isDeleted(shard)) return false;
+                throw e;
+            }
             tenure.run(primary);
             cleanup.onReleased(tenure);
         } catch (CancellationException | DeposedException e) {
@@ -128,16 +133,21 @@ public final class Writer {
         return true;
     }
 
-    private @Nullable Primary promote(Claim claim, Tenure tenure) {
+    private Primary promote(Claim claim, Tenure tenure) {
         Snapshot base = claim.manifest() == null ? null : claim.manifest().snapshot();
         TenureLink link = new TenureLink(node.fibers(), this, tenure);
-        try {
-            return node.fibers()
-                    .call(() -> node.host().promote(claim.shard(), claim.term(), base, claim.records(), link));
-        } catch (RuntimeException e) {
-            if (node.host().isDeleted(claim.shard())) return null;
-            throw e;
-        }
+        return node.fibers().call(() -> node.host().promote(claim.shard(), claim.term(), base, link));
+    }
+
+    private void replay(Claim claim, Primary primary) {
+        long start = node.now();
+        claim.log().replay(items -> {
+            checkRunning();
+            node.fibers()
+                    .perform(() -> primary.replay(
+                            items.stream().map(LogSlot.Item::payload).toList()));
+        });
+        LOG.info("replayed the log of {} in {} ms", claim.shard(), node.now() - start);
     }
 
     /** Stops acknowledging and publishing. The head stays as it is, for the next owner to seal. */
@@ -156,7 +166,7 @@ public final class Writer {
         return new WriterFigures(
                 0,
                 0,
-                tenures.keySet().stream().mapToLong(log::bytesSinceMark).max().orElse(0),
+                log.unpublishedBytes(),
                 cleanup.backlog(),
                 tenures.values().stream()
                         .mapToLong(tenure -> tenure.checkpoints().retention().heldCheckpoints())
@@ -171,6 +181,14 @@ public final class Writer {
                 .filter(tenure -> tenure.checkpoints().hasUnpublished())
                 .count();
         end("its " + object + " is sealed");
+    }
+
+    /** A shard that pins much of the log publishes ahead of its refresh. Any thread may call it. */
+    private void onLogGrown() {
+        node.fibers().start(() -> {
+            tenures.values().forEach(Tenure::wake);
+            publisher.wake();
+        });
     }
 
     /** The layout changed, which may add or drop copies. */

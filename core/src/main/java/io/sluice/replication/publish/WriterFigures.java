@@ -4,7 +4,7 @@ package io.sluice.replication.publish;
  * What a node's primary side shows to an operator. The first two count up, and the rest describe the running writer.
  *
  * @param fencedManifests manifests that were uploaded and never published, because the head had been sealed
- * @param unpublishedLogBytes the log since the oldest record that no checkpoint has taken up
+ * @param unpublishedLogBytes the log from the start that the stored head names, which is what a takeover would read
  * @param cleanupBacklog log slots and packs that nothing needs and that are not yet deleted
  * @param heldCheckpoints the most checkpoints that one shard keeps whole in the bucket
  */

@@ -1,12 +1,15 @@
 package io.sluice.replication.publish;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Hedging;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
+import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
 import io.sluice.shard.DeposedException;
@@ -18,12 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A writer's log: records of all its shards, cut into numbered slots that are each created once. A record is durable
  * when its slot and all before it are stored. Whoever takes over creates a seal in the first free slot, so a slot that
  * is confirmed is always replayed. Any thread may append.
+ *
+ * <p>A slot with no records is never stored. Its callers want to know that the log is not sealed, and a read of the head shows
+ * that, since the head is sealed first. So a log that refuses writes does not grow at all.
  */
 final class WriterLog {
     static final long INTERVAL_MILLIS = 100;
@@ -31,7 +38,8 @@ final class WriterLog {
     /** While the store is slow, slots grow in place of multiplying. */
     private static final int MAX_UPLOADS = 8;
 
-    private static final long MAX_BACKLOG_BYTES = 64L << 20;
+    /** A log that has been full for this long is stuck, and its writes are refused without a wait. */
+    private static final long ROOM_PATIENCE_MILLIS = 3_000;
 
     /** Where a shard's unpublished records begin, and by when the first of them should be published. */
     record Mark(long slot, long bytesBefore, long dueAt) {}
@@ -47,43 +55,58 @@ final class WriterLog {
         Slot(long number) {
             this.number = number;
         }
+
+        long nextNumber() {
+            return items.isEmpty() ? number : number + 1;
+        }
     }
 
     private final NodeContext node;
     private final String writer;
-    private final Requests requests;
-    private final Runnable onSealed;
+    private final Requests writes;
+    private final Requests reads;
+    private final Consumer<String> onSealed;
+    private final Runnable onGrown;
     private final Signal wake;
+    private final Changes shrunk;
 
     /** For fibers only, in slot order. */
     private final Deque<Slot> uploading = new ArrayDeque<>();
 
+    private final Deque<Slot> closed = new ArrayDeque<>();
     private final Map<ShardId, Mark> marks = new HashMap<>();
+    private final LogLength length;
     private Slot open = new Slot(0);
-    private long appendedBytes;
-    private long confirmedBytes;
     private long confirmedSlots;
+    private long lastHadRoomAt;
     private boolean ended;
 
-    WriterLog(NodeContext node, String writer, Requests requests, Runnable onSealed) {
+    /** {@code onSealed} is told which object was, and {@code onGrown} runs on whichever thread appends. */
+    WriterLog(NodeContext node, String writer, Requests requests, Consumer<String> onSealed, Runnable onGrown) {
         this.node = node;
         this.writer = writer;
-        this.requests = requests.hedged(new Hedging(0.05));
+        this.writes = requests.hedged(new Hedging(0.05));
+        this.reads = requests.hedged(new Hedging(0.05));
         this.onSealed = onSealed;
+        this.onGrown = onGrown;
         this.wake = new Signal(node.fibers());
+        this.shrunk = new Changes(node.fibers());
+        this.length = new LogLength(node.logBytes());
     }
 
     synchronized CompletableFuture<Void> append(ShardId shard, long term, byte[] payload, long dueAt) {
         if (!ended) {
-            marks.putIfAbsent(shard, new Mark(open.number, appendedBytes, dueAt));
+            if (length.refusal() == null) lastHadRoomAt = node.now();
+            if (open.bytes > 0 && open.bytes + payload.length > length.fullSlotBytes()) closeSlot();
+            marks.putIfAbsent(shard, new Mark(open.number, length.appendedBytes(), dueAt));
             open.items.add(new LogSlot.Item(shard, term, payload));
             open.bytes += payload.length;
-            appendedBytes += payload.length;
+            if (length.onAppended(payload.length)) onGrown.run();
         }
         return confirm();
     }
 
-    /** The open slot is sent after this call, so storing it shows that the log was still unsealed then. */
+    /** The open slot's request is sent after this call, so its success shows that the log was still unsealed then. */
     synchronized CompletableFuture<Void> confirm() {
         if (!open.needed) wake.raise();
         open.needed = true;
@@ -91,8 +114,16 @@ final class WriterLog {
         return open.confirmed.copy();
     }
 
-    synchronized boolean full() {
-        return appendedBytes - confirmedBytes > MAX_BACKLOG_BYTES;
+    /** Why the log takes no more records now, or null. */
+    synchronized @Nullable String refusal() {
+        return length.refusal();
+    }
+
+    /** Completes when the log takes records again, or when waiting for that is no use. */
+    synchronized CompletableFuture<Void> room() {
+        long patience = refusal() == null ? 0 : lastHadRoomAt + ROOM_PATIENCE_MILLIS - node.now();
+        if (patience <= 0 || ended) return CompletableFuture.completedFuture(null);
+        return node.fibers().run(() -> shrunk.await(() -> isEnded() || refusal() == null, patience));
     }
 
     synchronized long confirmedSlots() {
@@ -108,34 +139,52 @@ final class WriterLog {
         return marks.remove(shard);
     }
 
-    /** How much a takeover would have to read because of this shard. */
-    synchronized long bytesSinceMark(ShardId shard) {
+    /** Whether the shard's records that no capture has taken up keep the log long. */
+    synchronized boolean isPinnedBy(ShardId shard) {
         Mark mark = marks.get(shard);
-        return mark == null ? 0 : appendedBytes - mark.bytesBefore();
+        return mark != null && length.isLongSince(mark.bytesBefore());
+    }
+
+    synchronized boolean isLong() {
+        return length.isLong();
+    }
+
+    synchronized long unpublishedBytes() {
+        return length.unpublishedBytes();
+    }
+
+    /** A head with this start is known to be stored. For fibers only. */
+    void onStartPublished(long slot) {
+        synchronized (this) {
+            length.onStartPublished(slot);
+        }
+        shrunk.announce();
     }
 
     /** Fails everything that is not confirmed, now and later. */
     void end(DeposedException cause) {
-        Slot last;
+        List<Slot> unconfirmed = new ArrayList<>(uploading);
         synchronized (this) {
             ended = true;
-            last = open;
+            unconfirmed.addAll(closed);
+            unconfirmed.add(open);
+            closed.clear();
         }
-        uploading.forEach(slot -> slot.confirmed.completeExceptionally(cause));
-        last.confirmed.completeExceptionally(cause);
+        unconfirmed.forEach(slot -> slot.confirmed.completeExceptionally(cause));
         wake.raise();
+        shrunk.announce();
     }
 
     /** The fiber that cuts slots. A quiet log sends its next record at once. */
     void run() {
         while (!isEnded()) {
-            Slot slot = uploading.size() < MAX_UPLOADS ? cut() : null;
-            if (slot == null) {
+            List<Slot> due = cut(MAX_UPLOADS - uploading.size());
+            if (due.isEmpty()) {
                 wake.await(Fibers.FOREVER);
                 continue;
             }
-            uploading.add(slot);
-            node.fibers().start(() -> upload(slot));
+            uploading.addAll(due);
+            due.forEach(slot -> node.fibers().start(() -> send(slot)));
             node.fibers().sleep(millisToNextBeat());
         }
     }
@@ -151,30 +200,44 @@ final class WriterLog {
         return ended;
     }
 
-    private synchronized @Nullable Slot cut() {
-        if (!open.needed) return null;
-        Slot slot = open;
-        open = new Slot(slot.number + 1);
-        return slot;
+    private synchronized List<Slot> cut(int most) {
+        if (open.needed && closed.size() < most) closeSlot();
+        List<Slot> due = new ArrayList<>();
+        while (due.size() < most && !closed.isEmpty()) due.add(closed.remove());
+        return due;
     }
 
-    private void upload(Slot slot) {
+    private void closeSlot() {
+        if (!open.items.isEmpty()) length.onSlotClosed();
+        closed.add(open);
+        open = new Slot(open.nextNumber());
+    }
+
+    private void send(Slot slot) {
         try {
-            byte[] bytes = node.fibers().call(new LogSlot(false, slot.items)::encode);
-            Requests.Outcome outcome = requests.write(Keys.log(writer, slot.number), bytes, BlobStore.Condition.ABSENT);
-            slot.stored = outcome instanceof Requests.Outcome.Won;
+            slot.stored =
+                    slot.items.isEmpty() ? !Stored.head(reads, writer).value().sealed() : upload(slot);
         } catch (CancellationException _) {
             return;
+        } catch (CorruptDataException _) {
+            // A head that is missing or damaged proves nothing, and cannot be replaced on its condition either.
         }
-        if (!slot.stored) onSealed.run();
+        if (!slot.stored) onSealed.accept(slot.items.isEmpty() ? "head" : "log");
         while (!uploading.isEmpty() && uploading.getFirst().stored) {
             Slot done = uploading.removeFirst();
             synchronized (this) {
-                confirmedSlots = done.number + 1;
-                confirmedBytes += done.bytes;
+                confirmedSlots = done.nextNumber();
+                length.onStored(done.bytes);
             }
             done.confirmed.complete(null);
         }
         wake.raise();
+        shrunk.announce();
+    }
+
+    private boolean upload(Slot slot) {
+        byte[] bytes = node.fibers().call(new LogSlot(false, slot.items)::encode);
+        return writes.write(Keys.log(writer, slot.number), bytes, BlobStore.Condition.ABSENT)
+                instanceof Requests.Outcome.Won;
     }
 }

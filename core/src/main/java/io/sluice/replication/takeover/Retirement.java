@@ -13,7 +13,7 @@ public final class Retirement {
 
     public Retirement(Fibers fibers, Bucket bucket) {
         this.fibers = fibers;
-        this.takeover = new Takeover(fibers, bucket);
+        this.takeover = new Takeover(fibers, bucket, Takeover.LITTLE_MEMORY_BYTES);
     }
 
     /** The shards are out of the catalog, so their primaries are releasing them, which spares their writers a seal. */

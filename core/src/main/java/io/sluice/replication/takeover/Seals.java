@@ -8,22 +8,9 @@ import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 
 /** Deposes a writer: first its head, so that it publishes and trims no more, then its log, so that it acknowledges no more. */
 public final class Seals {
-    /** About the slots between two refreshes, so that one round of reads usually finds the end. */
-    private static final int FIRST_WINDOW = 14;
-
-    private static final int WINDOW = 32;
-
-    /** A sealed log: its records from {@code range.from()} on. */
-    public record SealedLog(Owner.LogRange range, List<LogSlot.Item> items) {}
 
     private final Fibers fibers;
     private final Requests requests;
@@ -48,56 +35,33 @@ public final class Seals {
         Stored<Head> head = sealed;
         while (head.value().logEnd() == Head.LOG_OPEN)
             head = replace(
-                    head, head.value().seal(sealLog(head.value(), 1, 1).range().to()));
+                    head, head.value().seal(sealLog(head.value(), 0).range().to()));
         return head.value();
     }
 
-    /** Creates the seal in the first free slot, or finds it there. The head is sealed. */
-    public SealedLog sealLog(Head head) {
-        return sealLog(head, FIRST_WINDOW, WINDOW);
+    /** Creates the seal in the first free slot, or finds it there. The head is sealed. See {@link LogSurvey} for the memory. */
+    SealedLog sealLog(Head head, long memoryBytes) {
+        return new LogSurvey(fibers, requests, head.writer(), head.logStart(), memoryBytes)
+                .run(Long.MAX_VALUE, this::trySeal);
     }
 
-    private SealedLog sealLog(Head head, int firstWindow, int laterWindow) {
-        List<LogSlot.Item> items = new ArrayList<>();
-        long slot = head.logStart();
-        for (int window = firstWindow; ; window = laterWindow) {
-            for (CompletableFuture<Optional<LogSlot>> read : readAhead(head.writer(), slot, slot + window)) {
-                long number = slot++;
-                LogSlot content = fibers.await(read).orElseGet(() -> trySeal(head.writer(), number));
-                if (content.seal())
-                    return new SealedLog(new Owner.LogRange(head.writer(), head.logStart(), number), items);
-                items.addAll(content.items());
-            }
-        }
+    /** Looks at a range that an earlier takeover sealed. */
+    SealedLog survey(Owner.LogRange range, long memoryBytes) {
+        SealedLog log = new LogSurvey(fibers, requests, range.writer(), range.from(), memoryBytes)
+                .run(range.to(), key -> {
+                    throw SealedLog.gone(key);
+                });
+        if (!log.range().equals(range))
+            throw SealedLog.gone(Keys.log(range.writer(), log.range().to()));
+        return log;
     }
 
-    /** Reads a range that an earlier takeover sealed. A gap means that the shard has moved on and the log is gone. */
-    List<LogSlot.Item> read(Owner.LogRange range) {
-        List<LogSlot.Item> items = new ArrayList<>();
-        for (long from = range.from(); from < range.to(); from += WINDOW) {
-            for (CompletableFuture<Optional<LogSlot>> read :
-                    readAhead(range.writer(), from, Math.min(range.to(), from + WINDOW))) {
-                items.addAll(fibers.await(read)
-                        .filter(slot -> !slot.seal())
-                        .orElseThrow(() -> new CancellationException("the log of " + range.writer() + " is gone"))
-                        .items());
-            }
-        }
-        return items;
-    }
-
-    private List<CompletableFuture<Optional<LogSlot>>> readAhead(String writer, long from, long to) {
-        return LongStream.range(from, to)
-                .mapToObj(slot -> fibers.supply(() -> Optional.ofNullable(requests.get(Keys.log(writer, slot)))
-                        .map(blob -> LogSlot.decode(blob.bytes()))))
-                .toList();
-    }
-
-    /** Returns what the slot holds afterwards: the seal, or a record that got there first. */
-    private LogSlot trySeal(String writer, long slot) {
-        return switch (requests.write(Keys.log(writer, slot), LogSlot.SEAL.encode(), BlobStore.Condition.ABSENT)) {
-            case Requests.Outcome.Won _ -> LogSlot.SEAL;
-            case Requests.Outcome.Lost lost -> LogSlot.decode(lost.stored().bytes());
+    /** Returns what the slot holds afterwards: the seal, or records that got there first. */
+    private byte[] trySeal(String key) {
+        byte[] seal = LogSlot.SEAL.encode();
+        return switch (requests.write(key, seal, BlobStore.Condition.ABSENT)) {
+            case Requests.Outcome.Won _ -> seal;
+            case Requests.Outcome.Lost lost -> lost.stored().bytes();
         };
     }
 

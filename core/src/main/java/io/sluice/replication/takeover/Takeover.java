@@ -6,31 +6,30 @@ import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
-import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Wins a shard's next term: it ends the present one, by release or by seals, and then replaces the owner record. */
 public final class Takeover {
+    /** Enough for a takeover that replays nothing. */
+    static final long LITTLE_MEMORY_BYTES = 64 << 10;
+
     private static final long RELEASE_POLL_MILLIS = 500;
 
     /** A release takes a moment. An owner that has not made one by now is not going to. */
     private static final long RELEASE_PATIENCE_MILLIS = 10_000;
 
     /** The new owner record, and the log records to replay on top of its base. */
-    public record Won(Stored<Owner> owner, List<byte[]> records) {}
+    public record Won(Stored<Owner> owner, ShardLog log) {}
 
     /** What the controller wants of this takeover. It is asked again before each step that cannot be undone. */
     public interface Order {
@@ -44,20 +43,27 @@ public final class Takeover {
         void awaitNews(long millis);
     }
 
-    private record Deposed(Head head, Seals.SealedLog log) {}
+    private record Deposed(Head head, SealedLog log) {}
 
     private final Fibers fibers;
     private final Requests requests;
     private final Seals seals;
+    private final long surveyBytes;
+    private final SlotBuffer buffer;
 
     /** A writer's shards fail over together, and share the work of sealing it. */
     private final Map<String, CompletableFuture<Deposed>> deposing = new HashMap<>();
 
-    public Takeover(Fibers fibers, Bucket bucket) {
+    private final Map<Owner.LogRange, CompletableFuture<SealedLog>> surveying = new HashMap<>();
+
+    /** However long a log is, reading it takes about {@code memoryBytes}, or its largest slot if that is more. */
+    public Takeover(Fibers fibers, Bucket bucket, long memoryBytes) {
         this.fibers = fibers;
         // A conditional write that was sent is followed until its outcome is known.
         this.requests = bucket.requests(Priority.URGENT, () -> true);
         this.seals = new Seals(fibers, requests);
+        this.surveyBytes = memoryBytes / 4;
+        this.buffer = new SlotBuffer(fibers, requests, memoryBytes / 2);
     }
 
     /** Throws {@link CancellationException} if the order falls. {@code writer} has a head already, or is the tombstone. */
@@ -65,10 +71,10 @@ public final class Takeover {
         Stored<Owner> present = Stored.owner(requests, shard);
         while (true) {
             order.check(present == null ? 0 : present.value().term());
-            if (present != null && present.value().isTombstone()) return new Won(present, List.of());
+            if (present != null && present.value().isTombstone())
+                return new Won(present, recordsOf(shard, new Ending(Owner.Base.EMPTY)));
             long term = present == null ? 1 : present.value().term() + 1;
-            Ending ending =
-                    present == null ? new Ending(Owner.Base.EMPTY, List.of()) : endTerm(shard, present.value(), order);
+            Ending ending = present == null ? new Ending(Owner.Base.EMPTY) : endTerm(shard, present.value(), order);
             if (ending == null) {
                 present = Stored.owner(requests, shard);
                 continue;
@@ -96,7 +102,11 @@ public final class Takeover {
         requests.write(Keys.owner(shard), tombstone.encode(), own.unchanged());
     }
 
-    private record Ending(Owner.Base base, List<LogSlot.Item> log) {}
+    private record Ending(Owner.Base base, SealedLog log) {
+        Ending(Owner.Base base) {
+            this(base, SealedLog.EMPTY);
+        }
+    }
 
     /** Null if the owner record has been replaced meanwhile. */
     private @Nullable Ending endTerm(ShardId shard, Owner owner, Order order) {
@@ -105,7 +115,7 @@ public final class Takeover {
             order.awaitNews(RELEASE_POLL_MILLIS);
             Head head = Stored.head(requests, owner.writer()).value();
             Head.Entry entry = head.entry(shard, owner.term());
-            if (entry != null && entry.released()) return new Ending(Owner.Base.of(entry, null), List.of());
+            if (entry != null && entry.released()) return new Ending(Owner.Base.of(entry, null));
             if (head.sealed()) break;
             // An owner that has published nothing cannot release, but it can retire its own term.
             if (entry == null
@@ -115,18 +125,17 @@ public final class Takeover {
         }
         Stored<Head> seen = deposing.containsKey(owner.writer()) ? null : Stored.head(requests, owner.writer());
         Head.Entry released = seen == null ? null : seen.value().entry(shard, owner.term());
-        if (released != null && released.released()) return new Ending(Owner.Base.of(released, null), List.of());
+        if (released != null && released.released()) return new Ending(Owner.Base.of(released, null));
         order.check(owner.term());
         Deposed deposed = depose(owner.writer(), seen);
         Head.Entry entry = deposed.head().entry(shard, owner.term());
         if (entry == null) {
             // It never published in its term, so it took no writes, and the base stays as it was.
             Owner.LogRange inherited = owner.base().log();
-            return new Ending(owner.base(), inherited == null ? List.of() : seals.read(inherited));
+            return new Ending(owner.base(), inherited == null ? SealedLog.EMPTY : survey(inherited));
         }
-        if (entry.released()) return new Ending(Owner.Base.of(entry, null), List.of());
-        return new Ending(
-                Owner.Base.of(entry, deposed.log().range()), deposed.log().items());
+        if (entry.released()) return new Ending(Owner.Base.of(entry, null));
+        return new Ending(Owner.Base.of(entry, deposed.log().range()), deposed.log());
     }
 
     /** {@code seen} is null only while another shard's takeover is deposing the writer. */
@@ -136,7 +145,7 @@ public final class Takeover {
                 _ -> fibers.supply(() -> {
                     try {
                         Head head = seals.sealHead(Objects.requireNonNull(seen)).value();
-                        return new Deposed(head, seals.sealLog(head));
+                        return new Deposed(head, seals.sealLog(head, surveyBytes));
                     } finally {
                         deposing.remove(writer);
                     }
@@ -144,14 +153,24 @@ public final class Takeover {
         return fibers.await(shared);
     }
 
-    /** The log also has other shards' records, and perhaps this shard's from an earlier stay on the same writer. */
-    private static List<byte[]> recordsOf(ShardId shard, Ending ending) {
+    private SealedLog survey(Owner.LogRange range) {
+        return fibers.await(surveying.computeIfAbsent(
+                range,
+                _ -> fibers.supply(() -> {
+                    try {
+                        return seals.survey(range, surveyBytes);
+                    } finally {
+                        surveying.remove(range);
+                    }
+                })));
+    }
+
+    private ShardLog recordsOf(ShardId shard, Ending ending) {
         Pointer checkpoint = ending.base().checkpoint();
-        return ending.log().stream()
-                .filter(item -> item.shard().equals(shard)
-                        && checkpoint != null
-                        && item.term() == checkpoint.id().term())
-                .map(LogSlot.Item::payload)
-                .collect(Collectors.toCollection(ArrayList::new));
+        return new ShardLog(
+                buffer,
+                ending.log(),
+                shard,
+                checkpoint == null ? 0 : checkpoint.id().term());
     }
 }

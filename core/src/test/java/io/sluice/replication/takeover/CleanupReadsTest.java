@@ -37,9 +37,13 @@ final class CleanupReadsTest {
     private final BlobStore store = (BlobStore) Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {BlobStore.class},
-            (_, method, arguments) -> method.getName().equals("get")
-                    ? read((String) arguments[0])
-                    : CompletableFuture.completedFuture("written"));
+            (_, method, arguments) -> switch (method.getName()) {
+                case "get" -> read((String) arguments[0]);
+                case "getStart" ->
+                    read((String) arguments[0])
+                            .thenApply(blob -> new BlobStore.Start(blob.bytes(), blob.bytes().length));
+                default -> CompletableFuture.completedFuture("written");
+            });
     private final Requests requests =
             new Bucket(fibers, _ -> store, Bucket.PART_BYTES).requests(Priority.CLEANUP, () -> true);
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,7 +43,9 @@ record Mappings(CatalogService catalog, Schemas schemas, String indexUuid) {
                     .orTimeout(CATALOG_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join();
         } catch (CompletionException e) {
-            throw new IOException("cannot read the catalog for mapping version " + version, e);
+            // A silent store is not this disk's fault, so it cancels a takeover and does not fail it.
+            throw new CancellationException(
+                    "cannot read the catalog for mapping version " + version + ": " + e.getCause());
         }
         mapping = atLeast(version);
         if (mapping == null)

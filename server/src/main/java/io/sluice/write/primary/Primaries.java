@@ -68,24 +68,13 @@ public final class Primaries implements AutoCloseable {
         active.values().forEach(ShardQueue::expire);
     }
 
-    /** Opens a primary and replays the log into it, as {@link ShardHost#promote} describes. It blocks. */
-    public Primary promote(
-            ShardId shard,
-            LuceneStorage storage,
-            long term,
-            @Nullable Snapshot base,
-            List<byte[]> records,
-            PrimaryLink link)
+    /** Opens a primary, as {@link ShardHost#promote} describes. It blocks. */
+    public Primary promote(ShardId shard, LuceneStorage storage, long term, @Nullable Snapshot base, PrimaryLink link)
             throws IOException {
         Mappings mappings = new Mappings(catalog, schemas, shard.indexUuid());
         PrimaryShard.Host host = new PrimaryShard.Host(
                 mappings, memory, scheduler, primary -> startedOrStopped(shard, primary, mappings));
-        return PrimaryShard.open(term, storage, base, records, link, host);
-    }
-
-    /** The mapping version that it takes to replay these records. A shard's versions never fall, so the last one tells. */
-    public static long mappingVersion(List<byte[]> records) {
-        return records.isEmpty() ? 0 : LogRecord.parse(records.getLast()).mappingVersion();
+        return PrimaryShard.open(term, storage, base, link, host);
     }
 
     private void startedOrStopped(ShardId shard, PrimaryShard primary, Mappings mappings) {

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,13 +80,7 @@ final class PrimaryShard implements Primary {
         this.ledger = ledger;
     }
 
-    static PrimaryShard open(
-            long term,
-            LuceneStorage storage,
-            @Nullable Snapshot base,
-            List<byte[]> records,
-            PrimaryLink link,
-            Host host)
+    static PrimaryShard open(long term, LuceneStorage storage, @Nullable Snapshot base, PrimaryLink link, Host host)
             throws IOException {
         Mappings mappings = host.mappings();
         Ledger ledger = new Ledger(base, host.scheduler().millis());
@@ -95,15 +88,19 @@ final class PrimaryShard implements Primary {
         ShardWriter writer =
                 storage.openWriter(term, base, mappings.schemas().indexAnalyzer(mappings.indexUuid()), link);
         PrimaryShard primary = new PrimaryShard(term, storage, writer, ledger, link, host);
-        try {
-            host.memory().add(primary.documents, ledger.markers());
-            Replay.run(records, mappings, primary.documents, ledger, host.memory(), primary.now());
-        } catch (IOException | RuntimeException e) {
-            IOUtils.closeWhileHandlingException(primary::close);
-            throw e;
-        }
+        host.memory().add(primary.documents, ledger.markers());
         primary.maxSeqNo = ledger.maxSeqNo();
         return primary;
+    }
+
+    @Override
+    public void replay(List<byte[]> records) throws IOException {
+        Replay.run(records, host.mappings(), documents, ledger, host.memory(), now());
+        maxSeqNo = ledger.maxSeqNo();
+    }
+
+    CompletableFuture<Void> room() {
+        return link.room();
     }
 
     boolean isActive() {

@@ -8,6 +8,7 @@ import io.sluice.write.InFlight;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -93,7 +94,21 @@ final class ShardQueue {
 
     private CompletableFuture<ShardReply> write(
             Envelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed, int round) {
-        return inTurn(envelope, () -> switch (primary.write(writes, envelope.inDoubt(), failed)) {
+        long arrivedMillis = scheduler.millis();
+        return inTurn(envelope, () -> {
+            CompletableFuture<Void> room = primary.room();
+            if (room.isDone() || envelope.waitedMillis() > MAX_DELAY.toMillis())
+                return apply(envelope, writes, failed, round);
+            // It gives up its turn meanwhile, so that gets go on.
+            return room.thenCompose(
+                    _ -> write(envelope.afterWaiting(scheduler.millis() - arrivedMillis), writes, failed, round));
+        });
+    }
+
+    private CompletableFuture<ShardReply> apply(
+            Envelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed, int round)
+            throws IOException {
+        return switch (primary.write(writes, envelope.inDoubt(), failed)) {
             case PrimaryShard.Turn.Answered answered -> answered.reply();
             case PrimaryShard.Turn.NeedsMapping needed ->
                 learnMapping(needed.additions(), round).thenCompose(refused -> {
@@ -101,7 +116,7 @@ final class ShardQueue {
                     all.putAll(refused);
                     return write(envelope, writes, all, round + 1);
                 });
-        });
+        };
     }
 
     private CompletableFuture<Map<Integer, SluiceException>> learnMapping(

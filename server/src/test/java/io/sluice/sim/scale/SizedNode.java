@@ -62,6 +62,7 @@ final class SizedNode implements ShardHost {
                 this,
                 GRACE_MILLIS,
                 NodeContext.PACK_BYTES,
+                NodeContext.logBytesFor(8, 8L << 30),
                 () -> onNews.accept(this));
         replication = new Replication(context);
     }
@@ -108,8 +109,8 @@ final class SizedNode implements ShardHost {
     public void requireMapping(ShardId shard, long mappingVersion) {}
 
     @Override
-    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, List<byte[]> records, PrimaryLink link) {
-        var primary = new SizedPrimary(fibers.random(), storages.get(shard), term, base, records, link);
+    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, PrimaryLink link) {
+        var primary = new SizedPrimary(fibers.random(), storages.get(shard), term, base, link);
         primaries.put(shard, primary);
         return primary;
     }

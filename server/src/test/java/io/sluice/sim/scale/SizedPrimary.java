@@ -38,19 +38,18 @@ final class SizedPrimary implements Primary {
     private boolean changed = true;
     private boolean serving;
 
-    SizedPrimary(
-            RandomGenerator random,
-            SizedStorage storage,
-            long term,
-            @Nullable Snapshot base,
-            List<byte[]> records,
-            PrimaryLink link) {
+    SizedPrimary(RandomGenerator random, SizedStorage storage, long term, @Nullable Snapshot base, PrimaryLink link) {
+
         this.random = random;
         this.storage = storage;
         this.term = term;
         this.link = link;
         this.segments = new ArrayList<>(base == null ? List.of() : base.files());
         this.seqNo = base == null ? -1 : base.maxSeqNo();
+    }
+
+    @Override
+    public void replay(List<byte[]> records) {
         for (byte[] record : records) {
             Decoder fields = new Decoder(record);
             if (fields.number() > seqNo) apply(fields.number());

@@ -9,6 +9,7 @@ import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,6 +40,12 @@ final class StandardStore implements BlobStore {
     @Override
     public CompletableFuture<Blob> get(String key) {
         return capped(() -> store.get(key));
+    }
+
+    @Override
+    public CompletableFuture<Start> getStart(String key, int maxBytes) {
+        return get(key).thenApply(Blob::bytes)
+                .thenApply(bytes -> new Start(Arrays.copyOf(bytes, Math.min(maxBytes, bytes.length)), bytes.length));
     }
 
     @Override

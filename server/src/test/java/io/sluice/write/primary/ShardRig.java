@@ -54,9 +54,9 @@ final class ShardRig implements AutoCloseable {
                 ++term,
                 storage,
                 published == null ? null : published.snapshot(),
-                records,
                 link,
                 new PrimaryShard.Host(mappings, memory, new StoppedClock(() -> nowMillis), _ -> {}));
+        primary.replay(records);
         queue = new ShardQueue(
                 primary,
                 mappings,

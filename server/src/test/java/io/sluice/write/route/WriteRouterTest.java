@@ -130,7 +130,8 @@ class WriteRouterTest {
     private void promote(String node) throws IOException {
         List<byte[]> records = link.records;
         link = new FakeLink();
-        primary = Objects.requireNonNull(nodes.get(node)).promote(shard, storage, ++term, null, records, link);
+        primary = Objects.requireNonNull(nodes.get(node)).promote(shard, storage, ++term, null, link);
+        primary.replay(records);
         primary.start();
     }
 

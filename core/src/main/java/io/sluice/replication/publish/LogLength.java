@@ -1,0 +1,80 @@
+package io.sluice.replication.publish;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much of a writer's log a takeover would have to read, and whether that is too much. It counts from the start in the
+ * last stored head, so it includes what is being captured or uploaded, and what other shards add behind one that is stuck.
+ * Not thread-safe.
+ */
+final class LogLength {
+    /** Small slots cost a takeover requests, not bytes. This is over three minutes of them. */
+    static final int MAX_SLOTS = 2_000;
+
+    private final long limitBytes;
+
+    /** For each closed slot from the start on, the bytes appended up to its end. */
+    private final Deque<Long> slotEnds = new ArrayDeque<>();
+
+    private long startSlot;
+    private long startBytes;
+    private long storedBytes;
+    private long appendedBytes;
+
+    LogLength(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** Returns whether the log has grown by enough to look for shards that pin it. */
+    boolean onAppended(long bytes) {
+        long step = Math.max(1, limitBytes / 12);
+        appendedBytes += bytes;
+        return appendedBytes / step != (appendedBytes - bytes) / step;
+    }
+
+    void onSlotClosed() {
+        slotEnds.add(appendedBytes);
+    }
+
+    void onStored(long bytes) {
+        storedBytes += bytes;
+    }
+
+    void onStartPublished(long slot) {
+        for (; startSlot < slot; startSlot++) startBytes = slotEnds.remove();
+    }
+
+    long appendedBytes() {
+        return appendedBytes;
+    }
+
+    long unpublishedBytes() {
+        return appendedBytes - startBytes;
+    }
+
+    /** A takeover reads whole slots, and several must fit in its memory. */
+    long fullSlotBytes() {
+        return limitBytes / 16;
+    }
+
+    /** Whether it is time to publish what was appended from there on, so that the rest of the limit covers the publishing. */
+    boolean isLongSince(long bytesBefore) {
+        return appendedBytes - bytesBefore > limitBytes / 3;
+    }
+
+    boolean isLong() {
+        return isLongSince(startBytes) || slotEnds.size() >= MAX_SLOTS;
+    }
+
+    /** Why nothing more should be appended, or null. */
+    @Nullable
+    String refusal() {
+        if (appendedBytes - storedBytes > limitBytes / 2)
+            return "the blob store is not keeping up with this node's log";
+        if (unpublishedBytes() < limitBytes && slotEnds.size() < MAX_SLOTS) return null;
+        return "publishing is not keeping up: this node's log holds " + unpublishedBytes() + " unpublished bytes in "
+                + slotEnds.size() + " objects (limits " + limitBytes + " and " + MAX_SLOTS + ")";
+    }
+}

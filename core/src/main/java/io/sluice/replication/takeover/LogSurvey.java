@@ -1,0 +1,86 @@
+package io.sluice.replication.takeover;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
+import io.sluice.format.Owner;
+import io.sluice.runtime.Fibers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/**
+ * Walks along a log to learn which slots exist and how long they are. It reads many at once, and so only the start of
+ * each: the log may be far larger than the heap. Slots that arrive whole are kept, which spares a short log a second read.
+ */
+final class LogSurvey {
+    /** About the slots between two refreshes, so that one round of reads usually finds the end. */
+    private static final int FIRST_WINDOW = 14;
+
+    private static final int WIDEST_WINDOW = 112;
+
+    /** More than a seal takes, so a slot that does not arrive whole is not one. */
+    private static final int LEAST_START_BYTES = 64;
+
+    private final Fibers fibers;
+    private final Requests requests;
+    private final String writer;
+    private final long from;
+    private final long memoryBytes;
+    private final List<SealedLog.Slot> slots = new ArrayList<>();
+    private long keptBytes;
+
+    /** It reads {@code memoryBytes} at a time, and keeps as much. With none, it spends no requests on reading ahead. */
+    LogSurvey(Fibers fibers, Requests requests, String writer, long from, long memoryBytes) {
+        this.fibers = fibers;
+        this.requests = requests;
+        this.writer = writer;
+        this.from = from;
+        this.memoryBytes = memoryBytes;
+    }
+
+    /**
+     * Goes on to the seal, or to the slot {@code to}.
+     *
+     * @param whenFree is given the key of a slot that was free, and returns what it holds now
+     */
+    SealedLog run(long to, Function<String, byte[]> whenFree) {
+        int widest = memoryBytes == 0 ? 1 : WIDEST_WINDOW;
+        for (int window = Math.min(FIRST_WINDOW, widest); next() < to; window = Math.min(2 * window, widest)) {
+            for (CompletableFuture<Optional<BlobStore.Start>> read : readAhead(Math.min(window, to - next()))) {
+                String key = Keys.log(writer, next());
+                BlobStore.Start start = fibers.await(read).orElseGet(() -> whole(whenFree.apply(key)));
+                LogSlot content = start.isWhole() ? LogSlot.decode(start.bytes()) : null;
+                if (content != null && content.seal()) return found();
+                boolean keep = content != null && keptBytes + start.length() <= memoryBytes;
+                if (keep) keptBytes += start.length();
+                slots.add(new SealedLog.Slot(key, Math.toIntExact(start.length()), keep ? content : null));
+            }
+        }
+        return found();
+    }
+
+    private List<CompletableFuture<Optional<BlobStore.Start>>> readAhead(long count) {
+        int startBytes = (int) Math.max(LEAST_START_BYTES, memoryBytes / count);
+        return LongStream.range(next(), next() + count)
+                .mapToObj(slot ->
+                        fibers.supply(() -> Optional.ofNullable(requests.getStart(Keys.log(writer, slot), startBytes))))
+                .toList();
+    }
+
+    private static BlobStore.Start whole(byte[] bytes) {
+        return new BlobStore.Start(bytes, bytes.length);
+    }
+
+    private long next() {
+        return from + slots.size();
+    }
+
+    private SealedLog found() {
+        return new SealedLog(new Owner.LogRange(writer, from, next()), slots);
+    }
+}

@@ -1,0 +1,73 @@
+package io.sluice.replication.takeover;
+
+import io.sluice.format.LogSlot;
+import io.sluice.id.ShardId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One shard's records in a sealed log, which can be gone through once. For fibers only. */
+public final class ShardLog {
+    /** Enough to hide the store's latency behind the replay of small slots. */
+    private static final int SLOTS_AHEAD = 32;
+
+    private final SlotBuffer buffer;
+    private final ShardId shard;
+    private final long term;
+    private final long storedBytes;
+    private final Deque<SealedLog.Slot> left;
+
+    /** The slots to be read again that have not been asked for yet, and those that have. */
+    private final Deque<SealedLog.Slot> unread = new ArrayDeque<>();
+
+    private final Deque<SlotBuffer.Held> reading = new ArrayDeque<>();
+
+    /** The log also has other shards' records, and perhaps this shard's from an earlier stay on the same writer. */
+    ShardLog(SlotBuffer buffer, SealedLog log, ShardId shard, long term) {
+        this.buffer = buffer;
+        this.shard = shard;
+        this.term = term;
+        this.storedBytes =
+                log.slots().stream().mapToLong(SealedLog.Slot::length).sum();
+        this.left = new ArrayDeque<>(log.slots());
+        log.slots().stream().filter(slot -> slot.content() == null).forEach(unread::add);
+    }
+
+    /**
+     * Hands over the records a slot at a time, in order, and may wait for each call. Throws {@link CancellationException}
+     * if the log has been removed, which shows that a later term has the shard.
+     */
+    public void replay(Consumer<List<LogSlot.Item>> step) {
+        try {
+            while (!left.isEmpty()) {
+                LogSlot kept = left.remove().content();
+                if (kept == null && reading.isEmpty()) reading.add(buffer.hold(unread.remove()));
+                readAhead();
+                List<LogSlot.Item> own = (kept != null ? kept : buffer.await(reading.element()))
+                        .items().stream()
+                                .filter(item -> item.shard().equals(shard) && item.term() == term)
+                                .toList();
+                if (!own.isEmpty()) step.accept(own);
+                if (kept == null) buffer.release(reading.remove());
+            }
+        } finally {
+            reading.forEach(buffer::release);
+            buffer.trim();
+        }
+    }
+
+    private void readAhead() {
+        while (!unread.isEmpty() && reading.size() < SLOTS_AHEAD) {
+            SlotBuffer.Held held = buffer.tryHold(unread.element());
+            if (held == null) return;
+            unread.remove();
+            reading.add(held);
+        }
+    }
+
+    /** The size of the whole log, which other shards share. */
+    public long storedBytes() {
+        return storedBytes;
+    }
+}

@@ -1,0 +1,47 @@
+package io.sluice.replication.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class LogLengthTest {
+    private final LogLength log = new LogLength(1_200);
+
+    @Test
+    void countsFromTheStartInTheStoredHead() {
+        for (int slot = 0; slot < 11; slot++) storeSlot(100);
+        assertThat(log.refusal()).isNull();
+        storeSlot(100);
+        assertThat(log.refusal()).contains("1200 unpublished bytes in 12 objects");
+
+        log.onStartPublished(5);
+        assertThat(log.unpublishedBytes()).isEqualTo(700);
+        assertThat(log.refusal()).isNull();
+        assertThat(log.isLong()).isTrue();
+        log.onStartPublished(12);
+        assertThat(log.unpublishedBytes()).isZero();
+        assertThat(log.isLong()).isFalse();
+    }
+
+    @Test
+    void halfOfTheLimitMayWaitForTheStore() {
+        log.onAppended(601);
+        assertThat(log.refusal()).contains("the blob store is not keeping up");
+        log.onStored(601);
+        assertThat(log.refusal()).isNull();
+    }
+
+    @Test
+    void manySmallSlotsAreTooLongToo() {
+        for (int slot = 0; slot < LogLength.MAX_SLOTS; slot++) storeSlot(0);
+        assertThat(log.refusal()).contains(LogLength.MAX_SLOTS + " objects");
+        log.onStartPublished(1);
+        assertThat(log.refusal()).isNull();
+    }
+
+    private void storeSlot(long bytes) {
+        log.onAppended(bytes);
+        log.onSlotClosed();
+        log.onStored(bytes);
+    }
+}

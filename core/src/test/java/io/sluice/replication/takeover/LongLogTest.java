@@ -1,0 +1,133 @@
+package io.sluice.replication.takeover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
+import io.sluice.id.ShardId;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.ThreadFibers;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A log of any length, such as release 0.1.0 could leave, is replayed in little memory. */
+final class LongLogTest {
+    private static final String DEAD = "a~1";
+    private static final int SHARDS = 3;
+    private static final int SLOTS = 400;
+    private static final int MEMORY_BYTES = 64_000;
+
+    private final Fibers fibers = new ThreadFibers();
+    private final Map<String, byte[]> objects = new HashMap<>();
+    private final Requests requests =
+            new Bucket(fibers, _ -> store(), Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
+    private final SlotBuffer buffer = new SlotBuffer(fibers, requests, MEMORY_BYTES);
+    private long bytesRead;
+
+    @Test
+    void shardsGetEveryRecordInOrderWhileLittleIsReadAhead() {
+        writeLog(slot -> slot % 10 == 0 ? 10 : 5_000);
+        SealedLog log = seal();
+        assertThat(log.range().to()).isEqualTo(SLOTS);
+        assertThat(log.slots().stream()
+                        .filter(slot -> slot.content() != null)
+                        .mapToLong(SealedLog.Slot::length)
+                        .sum())
+                .isBetween(1L, (long) MEMORY_BYTES);
+        assertThat(bytesRead).as("of 5 MB").isLessThan(8 * MEMORY_BYTES);
+
+        bytesRead = 0;
+        List<Integer> numbers = fibers.supply(() ->
+                        replay(log, 0, slot -> assertThat(bytesRead).isLessThan(15_100L * slot + MEMORY_BYTES)))
+                .join();
+        assertThat(numbers).isEqualTo(IntStream.range(0, SLOTS).boxed().toList());
+    }
+
+    @Test
+    void shardsAtDifferentSpeedsFinishThoughSomeSlotsAreOverTheLimit() {
+        writeLog(slot -> slot % 50 == 7 ? MEMORY_BYTES : 3_000);
+        SealedLog log = seal();
+        List<CompletableFuture<List<Integer>>> replays = IntStream.range(0, SHARDS)
+                .mapToObj(shard ->
+                        fibers.supply(() -> replay(log, shard, slot -> fibers.sleep(slot % 9 == shard ? shard : 0))))
+                .toList();
+        for (CompletableFuture<List<Integer>> replay : replays)
+            assertThat(replay.orTimeout(1, TimeUnit.MINUTES).join())
+                    .isEqualTo(IntStream.range(0, SLOTS).boxed().toList());
+    }
+
+    @Test
+    void aLogThatIsRemovedMeanwhileCancelsTheReplay() {
+        writeLog(_ -> 5_000);
+        SealedLog log = seal();
+        objects.put(Keys.log(DEAD, 200), LogSlot.SEAL.encode());
+        assertThatThrownBy(() -> fibers.supply(() -> replay(log, 0, _ -> {})).join())
+                .hasRootCauseInstanceOf(CancellationException.class)
+                .hasMessageContaining("is gone");
+    }
+
+    private void writeLog(IntUnaryOperator recordBytes) {
+        for (int slot = 0; slot < SLOTS; slot++) {
+            byte[] payload = new byte[recordBytes.applyAsInt(slot)];
+            new Random(slot).nextBytes(payload);
+            ByteBuffer.wrap(payload).putInt(slot);
+            List<LogSlot.Item> items = IntStream.range(0, SHARDS)
+                    .mapToObj(shard -> new LogSlot.Item(new ShardId("u", shard), 1, payload))
+                    .toList();
+            objects.put(Keys.log(DEAD, slot), new LogSlot(false, items).encode());
+        }
+    }
+
+    private SealedLog seal() {
+        return fibers.supply(() ->
+                        new Seals(fibers, requests).sealLog(Head.empty(DEAD).seal(Head.LOG_OPEN), MEMORY_BYTES))
+                .join();
+    }
+
+    private List<Integer> replay(SealedLog log, int shard, IntConsumer afterSlot) {
+        List<Integer> numbers = new ArrayList<>();
+        new ShardLog(buffer, log, new ShardId("u", shard), 1).replay(items -> {
+            items.forEach(item -> numbers.add(ByteBuffer.wrap(item.payload()).getInt()));
+            afterSlot.accept(numbers.getLast());
+        });
+        return numbers;
+    }
+
+    private BlobStore store() {
+        return (BlobStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {BlobStore.class},
+                (_, method, arguments) -> method.getName().equals("getStart")
+                        ? start((String) arguments[0], (int) arguments[1])
+                        : CompletableFuture.completedFuture("written"));
+    }
+
+    private CompletableFuture<BlobStore.Start> start(String key, int maxBytes) {
+        byte[] bytes = objects.get(key);
+        if (bytes == null)
+            return CompletableFuture.failedFuture(new BlobException(BlobException.Kind.NOT_FOUND, key, null));
+        byte[] start = Arrays.copyOf(bytes, Math.min(maxBytes, bytes.length));
+        bytesRead += start.length;
+        return CompletableFuture.completedFuture(new BlobStore.Start(start, bytes.length));
+    }
+}
