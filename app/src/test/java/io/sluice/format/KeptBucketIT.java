@@ -4,6 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Formats;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.TestSettings;
 import io.sluice.launch.Script;
@@ -93,10 +94,10 @@ class KeptBucketIT {
     @Test
     void aNewerFormatIsRefusedAndLeftAlone() throws Exception {
         KeptBucket newer = KeptBucket.load();
-        newer.objects().get(Keys.CATALOG)[3]++;
+        newer.objects().get(Keys.CATALOG)[3] = Formats.CURRENT + 1;
         replaceBucket(newer);
         var node = cluster.launcher().launch("node-1");
-        eventually(() -> assertThat(node.logTail(3)).contains("has format version 2", "upgrade this node"));
+        eventually(() -> assertThat(node.logTail(3)).contains("has format version 3", "upgrade this node"));
         eventually(() -> assertThat(node.process()).isEmpty());
         try (S3BlobStore store = store()) {
             assertThat(KeptBucket.download(store)).usingRecursiveComparison().isEqualTo(newer);

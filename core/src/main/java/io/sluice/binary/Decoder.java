@@ -13,6 +13,7 @@ public final class Decoder {
     private final byte[] buffer;
     private final int end;
     private int position;
+    private int format = Formats.CURRENT;
 
     public Decoder(byte[] buffer) {
         this(buffer, 0, buffer.length);
@@ -41,12 +42,25 @@ public final class Decoder {
         return (int) value;
     }
 
-    /** Reads the number with which a format starts, and refuses any but the one that this release knows. */
-    public void requireFormat(int known, String what) {
-        requireFormat(number(), known, what);
+    /** Reads the version with which a stored record starts, as {@link Encoder#format} wrote it. */
+    public Decoder readFormat(String what) {
+        return inFormat(number(), what);
     }
 
-    public static void requireFormat(long found, int known, String what) {
+    /** Takes the version from elsewhere, such as an envelope. It refuses one that this release does not read. */
+    public Decoder inFormat(long version, String what) {
+        format = Formats.requireReadable(version, what);
+        return this;
+    }
+
+    /** The version of what is being read. A message between nodes has the current one. */
+    public int format() {
+        return format;
+    }
+
+    /** Reads the number with which a record starts, for one that has only ever had one form. */
+    public void requireFormat(int known, String what) {
+        long found = number();
         if (found == known) return;
         throw new CorruptDataException("the " + what + " has format version " + found
                 + ", and this release reads version " + known + ". If a newer release wrote it, upgrade this node.");

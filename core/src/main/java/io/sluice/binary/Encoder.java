@@ -23,6 +23,11 @@ public final class Encoder {
         return this;
     }
 
+    /** Starts a stored record with the version that this release writes. */
+    public Encoder format() {
+        return number(Formats.CURRENT);
+    }
+
     /** Four bytes, highest first. */
     public Encoder fixedInt(int value) {
         reserve(Integer.BYTES);

@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 
 /**
  * Who a node is and where to find it.
@@ -9,17 +10,22 @@ import io.sluice.binary.Encoder;
  * @param incarnation differs for each run of the node's process
  */
 public record Registration(String name, String zone, String httpUrl, String transportAddress, long incarnation) {
-    private static final int ENTRY_FORMAT = 1;
-
-    /** Reads a node's entry in ZooKeeper, which a node of another release may have written. */
+    /**
+     * Reads a node's entry in the coordinator, which a node of any release may have written. It starts with the newest
+     * format that the node reads, and a later release only adds to its end.
+     */
     public static Registration fromEntry(byte[] entry) {
         Decoder in = new Decoder(entry);
-        in.requireFormat(ENTRY_FORMAT, "coordinator's entry for a node");
-        return readFrom(in);
+        return readFrom(in.inFormat(Math.min(in.number(), Formats.CURRENT), "coordinator's entry for a node"));
+    }
+
+    /** The newest format that the entry's node can read. */
+    public static int readableFormat(byte[] entry) {
+        return new Decoder(entry).count();
     }
 
     public byte[] toEntry() {
-        Encoder out = new Encoder().number(ENTRY_FORMAT);
+        Encoder out = new Encoder().format();
         writeTo(out);
         return out.toBytes();
     }

@@ -3,6 +3,7 @@ package io.sluice.format;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -17,7 +18,6 @@ public enum Envelope {
     MANIFEST('M'),
     BUNDLE('B');
 
-    private static final int VERSION = 1;
     private static final int HEADER_BYTES = 4;
 
     private final char letter;
@@ -42,14 +42,15 @@ public enum Envelope {
         if (end < HEADER_BYTES || buffer.getInt(0) >>> 8 != header() >>> 8) {
             throw new CorruptDataException("the object is not a Sluice " + kind);
         }
-        Decoder.requireFormat(Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]), VERSION, kind);
+        Decoder in = new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES)
+                .inFormat(Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]), kind);
         if (buffer.getInt(end) != checksum(bytes, end))
             throw new CorruptDataException("the " + kind + " fails its checksum");
-        return new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES);
+        return in;
     }
 
     private int header() {
-        return 'S' << 24 | 'L' << 16 | letter << 8 | VERSION;
+        return 'S' << 24 | 'L' << 16 | letter << 8 | Formats.CURRENT;
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -39,7 +39,7 @@ final class StoreJournalTest {
     @Test
     void findsAManifestThatNoHeadHereNames(@TempDir Path directory) throws IOException {
         CheckpointId id = new CheckpointId(1, 9);
-        Path body = Files.writeString(directory.resolve("body"), "files, among them SLM\1");
+        Path body = Files.writeString(directory.resolve("body"), "files, among them SLM\2");
         Manifest manifest = new Manifest(ShardId.parse("abc.0"), id, List.of(), new byte[0], new byte[0], 41, 1);
         Event.Place place = new Event.Place(KEY, Files.size(body), manifest.encode().length);
         Files.write(body, manifest.encode(), StandardOpenOption.APPEND);

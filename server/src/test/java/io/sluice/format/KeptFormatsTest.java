@@ -5,37 +5,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.index.reader.ReaderState;
 import java.io.IOException;
-import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Code that writes other bytes than the last release did must raise that format's version, and keep a new bucket. */
+/** What release 0.1.0 wrote still decodes, and loses nothing when this release writes it again. */
 class KeptFormatsTest {
     @Test
-    void whatTheReleaseWroteIsStillWrittenByteForByte() throws IOException {
+    void whatTheReleaseWroteKeepsItsMeaning() throws IOException {
         KeptBucket bucket = KeptBucket.load();
-        assertRewritten(
-                bucket.matching(Keys.CATALOG),
-                bytes -> CatalogObject.decode(bytes).encode());
-        assertRewritten(
-                bucket.matching(".*/owner"), bytes -> Owner.decode(bytes).encode());
-        assertRewritten(bucket.matching(".*/head"), bytes -> Head.decode(bytes).encode());
-        assertRewritten(
-                bucket.matching(".*/log/.*"), bytes -> LogSlot.decode(bytes).encode());
-        assertRewritten(bucket.manifestBytes(), bytes -> Manifest.decode(bytes).encode());
-        for (Manifest manifest : bucket.manifests()) {
-            ReaderState state = ReaderState.decode(manifest.readerState());
-            assertThat(ReaderState.decode(state.encode()))
-                    .usingRecursiveComparison()
-                    .isEqualTo(state);
-        }
+        assertKept(bucket.matching(Keys.CATALOG), CatalogObject::decode, CatalogObject::encode);
+        assertKept(bucket.matching(".*/owner"), Owner::decode, Owner::encode);
+        assertKept(bucket.matching(".*/head"), Head::decode, Head::encode);
+        assertKept(bucket.matching(".*/log/.*"), LogSlot::decode, LogSlot::encode);
+        assertKept(bucket.manifestBytes(), Manifest::decode, Manifest::encode);
+        assertKept(bucket.manifests().stream().map(Manifest::readerState), ReaderState::decode, ReaderState::encode);
     }
 
-    private static void assertRewritten(Stream<byte[]> objects, UnaryOperator<byte[]> rewrite) {
-        List<byte[]> kept = objects.toList();
-        assertThat(kept)
+    /** Or a node of that release could take part in a bucket whose rules it does not know. */
+    @Test
+    void everyObjectIsWrittenInAVersionThatTheReleaseRefuses() {
+        for (Envelope kind : Envelope.values())
+            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(2);
+    }
+
+    private static <T> void assertKept(
+            Stream<byte[]> objects, Function<byte[], T> decoder, Function<T, byte[]> encoder) {
+        assertThat(objects.map(decoder))
                 .isNotEmpty()
-                .allSatisfy(bytes -> assertThat(rewrite.apply(bytes)).isEqualTo(bytes));
+                .allSatisfy(kept -> assertThat(decoder.apply(encoder.apply(kept)))
+                        .usingRecursiveComparison()
+                        .isEqualTo(kept));
     }
 }

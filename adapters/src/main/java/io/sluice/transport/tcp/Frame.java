@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import java.nio.charset.StandardCharsets;
 
@@ -17,7 +18,7 @@ import java.nio.charset.StandardCharsets;
 record Frame(Type type, int call, String label, byte[] body) {
     static final int MAGIC = 0x534C4345;
     static final int PREAMBLE_BYTES = Integer.BYTES + 1;
-    static final int PROTOCOL_VERSION = 1;
+    static final int PROTOCOL_VERSION = Formats.CURRENT;
     static final int MAX_BODY_BYTES = 256 << 20;
 
     private static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES + 1;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the store's journal into events, decoding objects as docs/stored-formats.md and write-formats.md say. */
 public final class StoreJournal {
     private static final int ENVELOPE_BYTES = 4;
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final int LARGEST_MANIFEST_BYTES = 1 << 20;
 
     private record Pointer(CheckpointId checkpoint, Event.Place manifest) {}

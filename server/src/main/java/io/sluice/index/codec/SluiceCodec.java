@@ -3,6 +3,7 @@ package io.sluice.index.codec;
 import java.io.IOException;
 import org.apache.lucene.codecs.FilterCodec;
 import org.apache.lucene.codecs.PostingsFormat;
+import org.apache.lucene.codecs.SegmentInfoFormat;
 import org.apache.lucene.codecs.StoredFieldsFormat;
 import org.apache.lucene.codecs.compressing.CompressionMode;
 import org.apache.lucene.codecs.compressing.Compressor;
@@ -35,6 +36,11 @@ public final class SluiceCodec extends FilterCodec {
     /** For Lucene's service loader. */
     public SluiceCodec() {
         super("Sluice1", new Lucene104Codec());
+    }
+
+    @Override
+    public SegmentInfoFormat segmentInfoFormat() {
+        return NamedSegmentInfos.INSTANCE;
     }
 
     @Override

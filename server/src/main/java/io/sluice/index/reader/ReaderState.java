@@ -13,18 +13,13 @@ public record ReaderState(List<Segment> segments) {
     /** The Lucene major version that indexes of this format are created with. */
     public static final int LUCENE_MAJOR = 10;
 
-    private static final int WITHOUT_AMENDMENTS = 1;
-    private static final int VERSION = 2;
-
     public static ReaderState decode(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
-        long version = in.number();
-        if (version != WITHOUT_AMENDMENTS) Decoder.requireFormat(version, VERSION, "reader state");
-        return new ReaderState(in.list(_ -> Segment.readFrom(in, version)));
+        Decoder in = new Decoder(bytes).readFormat("reader state");
+        return new ReaderState(in.list(Segment::readFrom));
     }
 
     public byte[] encode() {
-        return new Encoder().number(VERSION).list(segments, Segment::writeTo).toBytes();
+        return new Encoder().format().list(segments, Segment::writeTo).toBytes();
     }
 
     /**
@@ -39,13 +34,13 @@ public record ReaderState(List<Segment> segments) {
             return new Segment(name, 0, null, new byte[0], Amended.NONE);
         }
 
-        private static Segment readFrom(Decoder in, long version) {
+        private static Segment readFrom(Decoder in) {
             return new Segment(
                     in.string(),
                     in.count(),
                     in.optionalString(),
                     in.bytes(),
-                    version == WITHOUT_AMENDMENTS ? Amended.NONE : Amended.readFrom(in));
+                    in.format() == 1 ? Amended.NONE : Amended.readFrom(in));
         }
 
         private void writeTo(Encoder out) {

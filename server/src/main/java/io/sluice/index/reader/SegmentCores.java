@@ -1,6 +1,6 @@
 package io.sluice.index.reader;
 
-import io.sluice.index.codec.SluiceCodec;
+import io.sluice.index.codec.NamedSegmentInfos;
 import io.sluice.index.folder.FolderDirectory;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.ShardFolder;
@@ -46,8 +46,8 @@ public final class SegmentCores {
             // The header ends with the id and the length of an empty suffix.
             System.arraycopy(header, header.length - 1 - id.length, id, 0, id.length);
         }
-        SegmentInfo info = SluiceCodec.INSTANCE.segmentInfoFormat().read(directory, segment, id, IOContext.READONCE);
-        info.setCodec(SluiceCodec.INSTANCE);
+        SegmentInfo info = NamedSegmentInfos.INSTANCE.read(directory, segment, id, IOContext.READONCE);
+        info.setCodec(NamedSegmentInfos.codecOf(info));
         return info;
     }
 

@@ -13,16 +13,13 @@ import java.util.List;
  *     if its receipt must last, so sequence numbers cannot tell which records a checkpoint holds.
  */
 record LogRecord(long number, long mappingVersion, Stamp stamp, byte[] receipt, List<Document> written) {
-    private static final int FORMAT = 1;
-
     static LogRecord parse(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
-        in.requireFormat(FORMAT, "log record");
+        Decoder in = new Decoder(bytes).readFormat("log record");
         return new LogRecord(in.number(), in.number(), Stamp.readFrom(in), in.bytes(), in.list(Document::readFrom));
     }
 
     byte[] toBytes() {
-        Encoder out = new Encoder().number(FORMAT).number(number).number(mappingVersion);
+        Encoder out = new Encoder().format().number(number).number(mappingVersion);
         stamp.writeTo(out);
         return out.bytes(receipt).list(written, Document::writeTo).toBytes();
     }
