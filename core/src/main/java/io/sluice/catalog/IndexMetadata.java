@@ -1,5 +1,7 @@
 package io.sluice.catalog;
 
+import java.time.Duration;
+import io.sluice.json.TimeValues;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.id.ShardId;
 import java.util.List;
@@ -26,6 +28,8 @@ public record IndexMetadata(
         ObjectNode aliases) {
 
     public static final int MAX_SHARDS = 4096;
+public static final String GC_DELETES = "gc_deletes";
+public static final String DEFAULT_GC_DELETES = "60s";
 
     /** The setting by which OpenSearch shows that an index is closed. */
     private static final String CLOSED = "verified_before_close";
@@ -33,6 +37,11 @@ public record IndexMetadata(
     /** Whether clients are kept out. Its copies are kept up all the same. */
     public boolean closed() {
         return settings.has(CLOSED);
+    }
+
+    /** For how long a deleted document's version is remembered. */
+    public Duration keepDeletes() {
+        return TimeValues.parse(GC_DELETES, settings.path(GC_DELETES).asText(DEFAULT_GC_DELETES));
     }
 
     public IndexMetadata withClosed(boolean closed) {

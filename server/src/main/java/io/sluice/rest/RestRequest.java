@@ -2,6 +2,7 @@ package io.sluice.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.json.TimeValues;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.json.Json;

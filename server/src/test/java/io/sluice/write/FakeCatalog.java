@@ -33,6 +33,11 @@ public final class FakeCatalog implements CatalogService {
         current = current.with(index().withMappings(parse(mappings)));
     }
 
+    public void replaceSettings(String settings) {
+        IndexMetadata old = index();
+        current = current.with(new IndexMetadata(old.name(), old.uuid(), 0, old.shards(), 0, 1000, parse(settings), old.mappings(), old.mappingVersion() + 1, old.aliases()));
+    }
+
     private static ObjectNode parse(String json) {
         return (ObjectNode) Json.parse(json.getBytes(StandardCharsets.UTF_8));
     }

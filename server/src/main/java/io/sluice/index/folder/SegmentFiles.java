@@ -8,10 +8,11 @@ public final class SegmentFiles {
     public static final String INFO = ".si";
     private static final String ENTRIES = ".cfe";
     private static final String BITMAP = ".del";
+private static final String MARKERS = ".gone";
 
     private SegmentFiles() {}
 
-    /** The first of the 2^32 numbers that a term has for its segments, and again for its bitmaps. */
+    /** The first of the 2^32 numbers that a term has for its segments, and again for each other kind of file. */
     public static long firstNumber(long term) {
         if (term < 1 || term > Integer.MAX_VALUE) throw new IllegalArgumentException("term out of range: " + term);
         return term << 32;
@@ -25,12 +26,21 @@ public final class SegmentFiles {
         return segment + "_" + Long.toString(number, Character.MAX_RADIX) + BITMAP;
     }
 
+    /** With no leading underscore, so that Lucene does not take it for a segment's file that it has lost track of. */
+    public static String markers(long number) {
+        return Long.toString(number, Character.MAX_RADIX) + MARKERS;
+    }
+
+    public static boolean holdsMarkers(String name) {
+        return name.endsWith(MARKERS);
+    }
+
     /** Lucene reads these two whole, and tests their checksums, each time that it opens the segment. */
     static boolean isCheckedOnEveryRead(String name) {
         return name.endsWith(ENTRIES) || name.endsWith(INFO);
     }
 
     public static boolean isShipped(String name) {
-        return name.endsWith(DATA) || name.endsWith(ENTRIES) || name.endsWith(INFO) || name.endsWith(BITMAP);
+        return name.endsWith(DATA) || name.endsWith(ENTRIES) || name.endsWith(INFO) || name.endsWith(BITMAP) || holdsMarkers(name);
     }
 }

@@ -42,6 +42,7 @@ public final class ShardWriter implements Closeable {
     private final WriterDirectory directory;
     private final ShardMerges merges;
     private final DeleteTracker deletes;
+private final MarkerFiles markerFiles;
     private final IndexWriter writer;
     private final AtomicBoolean ended = new AtomicBoolean();
     private final Object reportLock = new Object();
@@ -71,7 +72,8 @@ public final class ShardWriter implements Closeable {
         this.directory = new WriterDirectory(home.folder());
         this.merges = new ShardMerges(home, link, this::fail);
         this.deletes = new DeleteTracker(directory, term, base.segments());
-        IndexWriter opened = null;
+        this.markerFiles = new MarkerFiles(directory, term);
+IndexWriter opened = null;
         try {
             Promotion.commit(term, base.segments(), directory);
             opened = new Writer(configure(analyzer));
@@ -254,7 +256,11 @@ public final class ShardWriter implements Closeable {
         }
     }
 
-    public MergeStats mergeStats() {
+    public MarkerFiles markerFiles() {
+return markerFiles;
+}
+
+public MergeStats mergeStats() {
         return merges.stats();
     }
 
@@ -289,7 +295,7 @@ public final class ShardWriter implements Closeable {
             closed = true;
             abandonMerges();
             synchronized (lookupLock) {
-                IOUtils.close(reader, writer::rollback, directory, unpinLastCapture::run);
+                IOUtils.close(reader, markerFiles::close, writer::rollback, directory, unpinLastCapture::run);
             }
         }
     }

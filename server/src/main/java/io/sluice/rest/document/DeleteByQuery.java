@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class DeleteByQuery {
     private static final int PAGE = 1000;
 
-    /** Longer than a delete marker lasts, since a shard that is full of them refuses deletes. */
+    /** For how long it waits out a primary that is overloaded. */
     private static final int MAX_REFUSED_SECONDS = 90;
 
     private final WriteRouter router;

@@ -3,7 +3,7 @@ package io.sluice.rest.search;
 import io.sluice.error.SluiceException;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.RestRequest;
-import io.sluice.rest.TimeValues;
+import io.sluice.json.TimeValues;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.view.FixedViews;

@@ -100,7 +100,7 @@ final class Batch {
     }
 
     /** After one operation is refused for overload so are the rest, or they would overtake the client's retry of it. */
-    void apply(long term, BooleanSupplier roomForMarker) throws IOException {
+    void apply(long term) throws IOException {
         Outcome refusal = null;
         for (int i = 0; i < prepared.length; i++) {
             Operation operation = operations.get(i);
@@ -112,9 +112,7 @@ final class Batch {
                         case Decision.Answer answer -> answer.outcome();
                         case Decision.NeedsMapping _ ->
                             refused("the mapping changed while the write was being applied");
-                        case Decision.Write write
-                        when write.source() == null && !roomForMarker.getAsBoolean() ->
-                            refused("this shard holds as many deletes of the last minute as it can");
+                        
                         case Decision.Write write -> store(operation, write, term);
                     };
             if (outcome.isRefusal()) refusal = outcome;
@@ -143,8 +141,8 @@ final class Batch {
         boolean withSource = operation.action() instanceof Operation.Update;
         if (withSource && loadedBytes > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
         Document current = latest.get(operation.id());
-        if (current == null) current = ledger.markers().find(operation.id());
         if (current == null) current = documents.find(operation.id(), withSource);
+if (current == null) current = ledger.markers().find(operation.id());
         if (withSource && current != null) loadedBytes += current.sourceBytes();
         return decide(operation, current);
     }

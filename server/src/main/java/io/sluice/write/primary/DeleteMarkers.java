@@ -1,72 +1,141 @@
 package io.sluice.write.primary;
 
+import java.util.ArrayList;
 import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.write.Document;
-import io.sluice.write.Revision;
+import io.sluice.binary.Encoder;
+import java.io.IOException;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import io.sluice.index.writer.MarkerFiles;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Objects;
+import io.sluice.write.Revision;
 /**
- * The last revision of each recently deleted document, so that a late write with an older external version cannot
- * revive it. Not thread-safe. Times are milliseconds on this process's monotonic clock.
+ * The last revision of each recently deleted document, so that a late write with an older external version cannot revive it.
+ * The newest few ride in the writer state, and the rest lie in files of the checkpoint, so there may be any number. A marker
+ * counts only while its id has no document.
+ *
+ * <p>Markers are timed by the <em>shard's clock</em>, which runs while the shard has a primary and is handed from one to the
+ * next, since the clocks of different machines cannot be compared. Callers give this process's monotonic time. Not thread-safe.
  */
 final class DeleteMarkers {
-    static final long KEEP_MILLIS = 60_000;
-    private static final int OVERHEAD_BYTES = 160;
+    /** Every manifest repeats the recent markers, so they move to a file once they cost about as much as one does. */
+    private static final int MAX_RECENT_BYTES = 16 << 10;
 
-    /** Oldest first. */
-    private final LinkedHashMap<String, Marker> markers = new LinkedHashMap<>();
+    private static final int BYTES_BESIDE_ID = 10;
 
-    private final AtomicLong heapBytes = new AtomicLong();
+    /** A larger file would hold up the write that makes it, and the refresh that carries it. */
+    private static final long MAX_FILE_BYTES = 2 << 20;
 
-    private record Marker(Revision revision, long madeMillis) {}
+    /** @param newestMillis no marker in it was made later */
+    private record Filed(String name, long newestMillis) {}
+
+    /** Oldest first, as are the files. */
+    private final LinkedHashMap<String, Marker> recent = new LinkedHashMap<>();
+
+    private final List<Filed> filed = new ArrayList<>();
+    private final List<MarkerTable> tables = new ArrayList<>();
+    private @Nullable MarkerFiles files;
+    private int recentBytes;
+
+    /** The process's time when the shard's clock showed zero. */
+    private long originMillis;
+
+    /** Markers made before this have expired. It never goes back, so a longer {@code gc_deletes} revives none. */
+    private long keptFromMillis;
+
+    DeleteMarkers(long nowMillis) {
+        originMillis = nowMillis;
+    }
+
+    /** Opens the files that the writer state named. It comes before the first use of any marker. */
+    void open(MarkerFiles opened) throws IOException {
+        files = opened;
+        for (Filed file : filed) tables.add(new MarkerTable(opened.read(file.name())));
+    }
 
     @Nullable
-    Document find(String id) {
-        Marker marker = markers.get(id);
-        return marker == null ? null : new Document(id, marker.revision(), null, null);
+    Document find(String id) throws IOException {
+        Marker marker = recent.get(id);
+        for (int i = tables.size() - 1; marker == null && i >= 0; i--) marker = tables.get(i).find(id);
+        return marker == null || marker.madeMillis() < keptFromMillis ? null : new Document(id, marker.revision(), null, null);
     }
 
-    /** Takes note of a write: a delete leaves a marker, and anything else removes it. */
-    void record(Document written, long nowMillis) {
-        if (markers.remove(written.id()) != null) heapBytes.addAndGet(-heapBytes(written.id()));
-        if (written.deleted()) put(written.id(), new Marker(written.revision(), nowMillis));
+    /** Takes note of a write: a delete leaves a marker. */
+    void record(Document written, long nowMillis) throws IOException {
+        forget(written.id());
+        if (written.deleted()) remember(new Marker(written.id(), written.revision(), nowMillis - originMillis));
+        if (recentBytes > MAX_RECENT_BYTES) fileRecent();
     }
 
-    void expire(long nowMillis) {
-        while (!markers.isEmpty() && nowMillis - markers.firstEntry().getValue().madeMillis() >= KEEP_MILLIS) {
-            heapBytes.addAndGet(-heapBytes(markers.pollFirstEntry().getKey()));
+    /** The new file takes in the newest files that are no larger, so each marker is rewritten only a few times. */
+    private void fileRecent() throws IOException {
+        List<Iterator<Marker>> sources = new ArrayList<>();
+        sources.add(recent.values().stream().sorted(Marker.ORDER).iterator());
+        int kept = tables.size();
+        for (long bytes = 2L * recentBytes; kept > 0; kept--) {
+            MarkerTable older = tables.get(kept - 1);
+            if (older.bytes() > bytes || older.bytes() + bytes > MAX_FILE_BYTES) break;
+            bytes += older.bytes();
+            sources.add(older.inOrder());
         }
+        String name = files().write(out -> MarkerTable.write(sources, keptFromMillis, out));
+        while (tables.size() > kept) drop(kept);
+        filed.add(new Filed(name, recent.lastEntry().getValue().madeMillis()));
+        tables.add(new MarkerTable(files().read(name)));
+        recent.clear();
+        recentBytes = 0;
     }
 
-    /** Any thread may ask. */
-    long heapBytes() {
-        return heapBytes.get();
+    /** Returns whether a file went, which only a new checkpoint frees in the bucket. */
+    boolean expire(long nowMillis, long keepMillis) throws IOException {
+        keptFromMillis = Math.max(keptFromMillis, nowMillis - originMillis - keepMillis + 1);
+        while (!recent.isEmpty() && recent.firstEntry().getValue().madeMillis() < keptFromMillis)
+            forget(recent.firstEntry().getKey());
+        int before = filed.size();
+        while (!filed.isEmpty() && filed.getFirst().newestMillis() < keptFromMillis) drop(0);
+        return filed.size() < before;
     }
 
-    /** Stores ages, since clocks of different machines cannot be compared. Time without a primary does not count. */
     void writeTo(Encoder out, long nowMillis) {
-        out.number(markers.size());
-        markers.forEach((id, marker) -> {
-            marker.revision().writeTo(out.string(id));
-            out.number((nowMillis - marker.madeMillis()) / 1000);
+        long clock = nowMillis - originMillis;
+        out.number(clock).number(keptFromMillis);
+        out.list(filed, (file, _) -> out.string(file.name()).number(file.newestMillis()));
+        out.list(recent.values(), (marker, _) -> {
+            marker.revision().writeTo(out.string(marker.id()));
+            out.number((clock - marker.madeMillis()) / 1000);
         });
     }
 
+    /** Format 1 has no clock and no files. Its clock starts high enough for any age that it can hold. */
     void readFrom(Decoder in, long nowMillis) {
-        for (int left = in.count(); left > 0; left--) {
-            put(in.string(), new Marker(Revision.readFrom(in), nowMillis - in.count() * 1000L));
+        long clock = in.format() == 1 ? Integer.MAX_VALUE : in.number();
+        originMillis = nowMillis - clock;
+        if (in.format() > 1) {
+            keptFromMillis = in.number();
+            filed.addAll(in.list(_ -> new Filed(in.string(), in.number())));
         }
+        for (int left = in.count(); left > 0; left--)
+            remember(new Marker(in.string(), Revision.readFrom(in), clock - in.count() * 1000L));
     }
 
-    private void put(String id, Marker marker) {
-        markers.put(id, marker);
-        heapBytes.addAndGet(heapBytes(id));
+    private void remember(Marker marker) {
+        recent.put(marker.id(), marker);
+        recentBytes += BYTES_BESIDE_ID + marker.id().length();
     }
 
-    private static long heapBytes(String id) {
-        return OVERHEAD_BYTES + 2L * id.length();
+    private void forget(String id) {
+        if (recent.remove(id) != null) recentBytes -= BYTES_BESIDE_ID + id.length();
+    }
+
+    private void drop(int place) throws IOException {
+        tables.remove(place);
+        files().delete(filed.remove(place).name());
+    }
+
+    private MarkerFiles files() {
+        return Objects.requireNonNull(files);
     }
 }

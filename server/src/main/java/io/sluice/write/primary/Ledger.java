@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import java.io.IOException;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -12,33 +13,34 @@ import org.jspecify.annotations.Nullable;
  * log records and by expiry, so replay rebuilds it. Not thread-safe.
  */
 final class Ledger {
-    private static final int FORMAT = 1;
+    
 
-    private final DeleteMarkers markers = new DeleteMarkers();
+    private final DeleteMarkers markers;
     private final Receipts receipts = new Receipts();
     private long lastRecord;
     private long maxSeqNo = -1;
     private long mappingVersion;
 
     Ledger(@Nullable Snapshot base, long nowMillis) {
-        if (base == null) return;
+        markers = new DeleteMarkers(nowMillis);
+if (base == null) return;
         maxSeqNo = base.maxSeqNo();
         mappingVersion = base.mappingVersion();
         Decoder in = new Decoder(base.writerState());
-        in.requireFormat(FORMAT, "writer state");
+        in.readFormat("writer state");
         lastRecord = in.number();
         markers.readFrom(in, nowMillis);
         receipts.readFrom(in, nowMillis);
     }
 
     byte[] writerState(long nowMillis) {
-        Encoder out = new Encoder().number(FORMAT).number(lastRecord);
+        Encoder out = new Encoder().format().number(lastRecord);
         markers.writeTo(out, nowMillis);
         receipts.writeTo(out, nowMillis);
         return out.toBytes();
     }
 
-    void record(LogRecord record, long nowMillis) {
+    void record(LogRecord record, long nowMillis) throws IOException {
         if (record.number() != lastRecord + 1) {
             throw new CorruptDataException(
                     "log record " + record.number() + " follows " + lastRecord + ": some are missing");
@@ -56,9 +58,10 @@ final class Ledger {
         mappingVersion = Math.max(mappingVersion, version);
     }
 
-    void expire(long nowMillis) {
-        markers.expire(nowMillis);
+    /** Returns whether the change is worth a checkpoint. */
+    boolean expire(long nowMillis, long keepMarkersMillis) throws IOException {
         receipts.expire(nowMillis);
+        return markers.expire(nowMillis, keepMarkersMillis);
     }
 
     DeleteMarkers markers() {

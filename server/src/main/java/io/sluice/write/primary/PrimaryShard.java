@@ -1,5 +1,7 @@
 package io.sluice.write.primary;
 
+import org.apache.lucene.util.IOUtils;
+import io.sluice.catalog.IndexMetadata;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
@@ -88,7 +90,13 @@ final class PrimaryShard implements Primary {
         ShardWriter writer =
                 storage.openWriter(term, base, mappings.schemas().indexAnalyzer(mappings.indexUuid()), link);
         PrimaryShard primary = new PrimaryShard(term, storage, writer, ledger, link, host);
-        host.memory().add(primary.documents, ledger.markers());
+        try {
+            ledger.markers().open(writer.markerFiles());
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(writer);
+            throw e;
+        }
+        host.memory().add(primary.documents);
         primary.maxSeqNo = ledger.maxSeqNo();
         return primary;
     }
@@ -148,7 +156,7 @@ final class PrimaryShard implements Primary {
     private CompletableFuture<Void> apply(Batch batch, Stamp stamp, boolean inDoubt, long mappingVersion)
             throws IOException {
         try {
-            batch.apply(term, () -> host.memory().hasRoomForMarker(ledger.markers()));
+            batch.apply(term);
             counts.add(batch.outcomes());
             // An earlier attempt still on its way must find a receipt, or a "conflict" could be applied after all.
             if (batch.written().isEmpty() && !inDoubt) return link.confirm();
@@ -199,9 +207,12 @@ final class PrimaryShard implements Primary {
     }
 
     void expire() {
+        IndexMetadata index = host.mappings().catalog().current().byUuid(host.mappings().indexUuid());
         lock.lock();
         try {
-            ledger.expire(now());
+            if (index != null && isActive() && ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
+        } catch (IOException e) {
+            writer.fail(e);
         } finally {
             lock.unlock();
         }
@@ -273,10 +284,8 @@ final class PrimaryShard implements Primary {
             byte[] writerState = ledger.writerState(now());
             long lastSeqNo = ledger.maxSeqNo();
             long mappingVersion = ledger.mappingVersion();
-            ShardWriter.Capture files = documents.capture(this::unlockIfHeld);
-            return new Capture(
-                    new Snapshot(files.files(), files.readerState(), writerState, lastSeqNo, mappingVersion),
-                    files.release());
+            ShardWriter.Capture files = writer.markerFiles().alongWith(() -> documents.capture(this::unlockIfHeld));
+            return new Capture( new Snapshot(files.files(), files.readerState(), writerState, lastSeqNo, mappingVersion), files.release());
         } finally {
             unlockIfHeld();
         }

@@ -88,7 +88,7 @@ class PrimaryModelTest {
     }
 
     private void pass() {
-        rig.pass(DeleteMarkers.KEEP_MILLIS);
+        rig.pass(rig.catalog.index().keepDeletes().toMillis());
         model.forEach((id, state) -> {
             if (state.price() == null) expiredSinceCheckpoint.put(id, state);
         });

@@ -199,7 +199,7 @@ class PrimaryShardTest {
                         update("counter", "{'price':" + round + "}"),
                         index("round" + round, "{}"));
                 assertThat(outcomes.get(1)).startsWith("UPDATED v" + (round + 1) + " ");
-                rig.pass(DeleteMarkers.KEEP_MILLIS);
+                rig.pass(rig.catalog.index().keepDeletes().toMillis());
             }
         });
         try {
@@ -221,25 +221,12 @@ class PrimaryShardTest {
     }
 
     @Test
-    void deletesPastTheMarkersMemoryAreRefusedUntilSomeExpire(@TempDir Path folder) throws IOException {
-        try (ShardRig small = new ShardRig(folder, MAPPINGS, 16 * 1000)) {
-            small.write(IntStream.range(0, 10)
-                    .mapToObj(i -> delete("d" + i, Condition.NONE))
-                    .toArray(Operation[]::new));
-            assertThat(small.write(index("a", "{}"), delete("a", Condition.NONE), index("a", "{}")))
-                    .containsExactly("CREATED v1 s10 t1", "failed 429", "failed 429");
-            small.pass(DeleteMarkers.KEEP_MILLIS);
-            assertThat(small.write(delete("a", Condition.NONE))).containsExactly("DELETED v2 s11 t1");
-        }
-    }
-
-    @Test
     void theWriterStateShrinksOnceSendersAreIdle() throws IOException {
         rig.write(IntStream.range(0, 500).mapToObj(i -> index("d" + i, "{}")).toArray(Operation[]::new));
         assertThat(rig.publish().writerState().length).isLessThan(4000);
         rig.pass(Receipts.KEEP_RECEIPT_MILLIS);
-        assertThat(rig.publish().writerState().length).isLessThan(20);
+        assertThat(rig.publish().writerState().length).isLessThan(27);
         rig.pass(Receipts.KEEP_SENDER_MILLIS);
-        assertThat(rig.publish().writerState()).hasSize(4);
+        assertThat(rig.publish().writerState()).hasSize(11);
     }
 }

@@ -33,7 +33,7 @@ class WriteFormatFuzzTest {
                         .toList(),
                 bytes -> {
                     Ledger ledger = new Ledger(new Snapshot(List.of(), new byte[0], bytes, 0, 0), 0);
-                    ledger.expire(Receipts.KEEP_RECEIPT_MILLIS);
+                    ledger.receipts().expire(Receipts.KEEP_RECEIPT_MILLIS);
                     ledger.writerState(Receipts.KEEP_RECEIPT_MILLIS);
                 });
     }

@@ -3,7 +3,7 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
-import io.sluice.rest.TimeValues;
+import io.sluice.json.TimeValues;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -32,7 +32,8 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting(ROUTING_SHARDS, null, false, between(1, ANY)),
             new Setting(REPLICAS, "1", true, between(0, 1000)),
             new Setting(REFRESH, "1s", true, Setting::checkRefresh),
-            new Setting("max_result_window", "10000", true, between(1, ANY)),
+            new Setting(IndexMetadata.GC_DELETES, IndexMetadata.DEFAULT_GC_DELETES, true, Setting::checkNotNegative),
+new Setting("max_result_window", "10000", true, between(1, ANY)),
             new Setting("max_terms_count", "65536", true, between(1, ANY)),
             new Setting("max_ngram_diff", "1", true, between(0, ANY)),
             new Setting("max_shingle_diff", "3", true, between(0, ANY)),
@@ -81,6 +82,11 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
 
     private static void checkFlag(String name, JsonNode value) {
         Bodies.flag(value, name);
+    }
+
+    private static void checkNotNegative(String name, JsonNode value) {
+        String text = Bodies.scalar(value, name);
+        if (TimeValues.parse(name, text).isNegative()) throw badValue(name, text, "must not be negative");
     }
 
     private static void checkRefresh(String name, JsonNode value) {

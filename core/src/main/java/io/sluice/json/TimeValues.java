@@ -1,4 +1,4 @@
-package io.sluice.rest;
+package io.sluice.json;
 
 import io.sluice.error.SluiceException;
 import java.time.Duration;

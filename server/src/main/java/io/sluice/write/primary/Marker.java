@@ -1,0 +1,27 @@
+package io.sluice.write.primary;
+
+import java.util.Comparator;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.write.Revision;
+/**
+ * A deleted document's last revision.
+ *
+ * @param madeMillis on its shard's clock; see {@link DeleteMarkers}
+ */
+record Marker(String id, Revision revision, long madeMillis) {
+    /** As in a {@link MarkerTable}. The hash comes first, so that a search there seldom reads an id. */
+    static final Comparator<Marker> ORDER =
+            Comparator.comparingInt((Marker marker) -> marker.id.hashCode()).thenComparing(Marker::id);
+
+    static Marker parse(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new Marker(in.string(), Revision.readFrom(in), in.number());
+    }
+
+    byte[] toBytes() {
+        Encoder out = new Encoder().string(id);
+        revision.writeTo(out);
+        return out.number(madeMillis).toBytes();
+    }
+}
