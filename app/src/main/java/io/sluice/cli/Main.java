@@ -1,5 +1,6 @@
 package io.sluice.cli;
 
+import io.sluice.tool.export.ExportCommand;
 import io.sluice.bench.BenchCommand;
 import io.sluice.bench.DemoCommand;
 import io.sluice.check.CheckCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             DrainCommand.class,
             LoadCommand.class,
+ExportCommand.class,
             VerifyCommand.class,
             NodeCommand.class,
             CoordinatorCommand.class,

@@ -1,76 +1,105 @@
 package io.sluice.tool.load;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.client.BulkAnswer;
 import io.sluice.client.Reply;
-import io.sluice.client.Request;
-import io.sluice.tool.Connection;
-import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-
-/** Sends a batch until each item is loaded or rejected for good. Every item names its id, so a resend is harmless. */
-record BulkSender(Function<Request, Reply> cluster, String index, boolean versioned, Duration patience, Tally tally) {
+import io.sluice.tool.Connection;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.io.IOException;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.sluice.client.Request;
+import java.util.concurrent.ThreadLocalRandom;
+/** Sends actions until each is done or refused for good. Every action names its id, so a resend is harmless. */
+record BulkSender(Function<Request, Reply> cluster, String index, Duration patience, Tally tally) {
     private static final long FIRST_PAUSE_MILLIS = 100;
     private static final long MAX_PAUSE_MILLIS = 5_000;
 
-    void send(List<Item> batch) throws IOException, InterruptedException {
-        List<Item> left = batch;
-        Instant deadline = Instant.now().plus(patience);
-        for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(MAX_PAUSE_MILLIS, pause * 2)) {
-            Attempt attempt = attempt(left);
-            if (attempt.left().isEmpty()) return;
-            if (attempt.left().size() < left.size()) deadline = Instant.now().plus(patience);
-            left = attempt.left();
-            if (Instant.now().isAfter(deadline))
-                throw new IOException("gave up on line " + left.getFirst().line() + " after " + patience.toSeconds()
-                        + " s: " + attempt.reason());
-            tally.retried.add(left.size());
-            Thread.sleep(ThreadLocalRandom.current().nextLong(pause / 2, pause));
+    /** What a bulk is given for one line of the input. */
+    record Action(long line, String text) {}
+
+    /**
+     * @param index the one that took it, which an alias does not tell
+     * @param refusal null if it was done
+     */
+    record Result(int status, String index, @Nullable String refusal) {
+        boolean isConflict() {
+            return status == 409;
         }
     }
 
-    /** The items to send again, and why. */
-    private record Attempt(List<Item> left, String reason) {}
+    /** The results by line. */
+    Map<Long, Result> send(List<Action> batch) throws IOException, InterruptedException {
+        Map<Long, Result> results = new HashMap<>();
+        List<Action> left = batch;
+        for (Retries retries = new Retries(); !left.isEmpty(); ) {
+            String reason = attempt(left, results);
+            List<Action> sent = left;
+            left = sent.stream().filter(action -> !results.containsKey(action.line())).toList();
+            if (left.isEmpty()) break;
+            tally.retried.add(left.size());
+            retries = retries.pause(left.size() < sent.size(), patience, left.getFirst().line(), reason);
+        }
+        return results;
+    }
 
-    private Attempt attempt(List<Item> items) throws IOException, InterruptedException {
-        String path = "/" + Connection.segment(index) + "/_bulk?filter_path=items.*.status,items.*.error";
-        Reply reply = cluster.apply(
-                Request.of("POST", path, items.stream().map(Item::action).collect(Collectors.joining())));
-        if (reply.ok()) return sort(items, BulkAnswer.itemsOf(reply, items.size()));
-        if (reply.mayPass()) return new Attempt(items, Connection.explain(reply));
+    /** The answer to a request that only reads, made for the sake of a line. */
+    JsonNode read(long line, Request request) throws IOException, InterruptedException {
+        for (Retries retries = new Retries(); ; ) {
+            Reply reply = cluster.apply(request);
+            if (!reply.ok() && !reply.mayPass()) throw new IOException(Connection.explain(reply));
+            JsonNode failure = reply.ok() ? reply.json().findValue("error") : null;
+            if (reply.ok() && failure == null) return reply.json();
+            retries = retries.pause(false, patience, line, failure == null ? Connection.explain(reply) : describe(failure));
+        }
+    }
+
+    private record Retries(Instant since, long pauseMillis) {
+        Retries() {
+            this(Instant.now(), FIRST_PAUSE_MILLIS);
+        }
+
+        Retries pause(boolean progressed, Duration patience, long line, String reason) throws IOException, InterruptedException {
+            if (!progressed && !Instant.now().isBefore(since.plus(patience)))
+                throw new IOException("gave up on line " + line + " after " + patience.toSeconds() + " s: " + reason);
+            Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis));
+            return new Retries(progressed ? Instant.now() : since, Math.min(MAX_PAUSE_MILLIS, pauseMillis * 2));
+        }
+    }
+
+    /** Adds the results that are final, and returns why the others are not. */
+    private String attempt(List<Action> actions, Map<Long, Result> results) throws IOException, InterruptedException {
+        String path = "/" + Connection.segment(index) + "/_bulk?filter_path=items.*.status,items.*.error,items.*._index";
+        Reply reply = cluster.apply(Request.of("POST", path, actions.stream().map(Action::text).collect(Collectors.joining())));
+        if (reply.ok()) return sort(actions, reply.json().path("items"), results);
+        if (reply.mayPass()) return Connection.explain(reply);
         if (reply.status() != 400 && reply.status() != 413) throw new IOException(Connection.explain(reply));
         // One item, such as one with too long an id, can have a whole bulk refused. Halving finds it.
-        if (items.size() == 1) {
-            tally.reject(items.getFirst().line(), Connection.explain(reply));
+        if (actions.size() == 1) {
+            results.put(actions.getFirst().line(), new Result(reply.status(), index, Connection.explain(reply)));
         } else {
-            send(items.subList(0, items.size() / 2));
-            send(items.subList(items.size() / 2, items.size()));
+            results.putAll(send(actions.subList(0, actions.size() / 2)));
+            results.putAll(send(actions.subList(actions.size() / 2, actions.size())));
         }
-        return new Attempt(List.of(), "");
+        return "";
     }
 
-    private Attempt sort(List<Item> items, List<BulkAnswer.Item> results) throws IOException {
-        List<Item> left = new ArrayList<>();
+    private static String sort(List<Action> actions, JsonNode items, Map<Long, Result> results) throws IOException {
+        if (items.size() != actions.size()) throw new IOException("a bulk of " + actions.size() + " got " + items.size() + " results");
         String lastReason = "";
-        for (int i = 0; i < items.size(); i++) {
-            int status = results.get(i).status();
-            JsonNode error = results.get(i).error();
-            if (error == null) tally.loaded.increment();
-            else if (status == 409 && versioned) tally.skipped.increment();
-            else if (error.path("type").asText().contains("index_")) throw new IOException(describe(error));
-            else if (!Reply.mayPass(status)) tally.reject(items.get(i).line(), describe(error));
-            else {
-                left.add(items.get(i));
-                lastReason = describe(error);
-            }
+        for (int i = 0; i < actions.size(); i++) {
+            JsonNode item = items.get(i).elements().next();
+            int status = item.path("status").asInt();
+            String refusal = item.has("error") ? describe(item.path("error")) : null;
+            if (item.at("/error/type").asText().contains("index_")) throw new IOException(refusal);
+            if (refusal != null && Reply.mayPass(status)) lastReason = refusal;
+            else results.put(actions.get(i).line(), new Result(status, item.path("_index").asText(), refusal));
         }
-        return new Attempt(left, lastReason);
+        return lastReason;
     }
 
     private static String describe(JsonNode error) {

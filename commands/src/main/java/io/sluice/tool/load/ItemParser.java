@@ -1,5 +1,9 @@
 package io.sluice.tool.load;
 
+import java.util.Objects;
+import io.sluice.json.RawJson;
+import static io.sluice.option.Arguments.require;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,19 +23,18 @@ import picocli.CommandLine.Option;
 
 /** Turns a line into an item. It is also the options that say how. */
 final class ItemParser {
-    private static final ObjectReader EXACT_NUMBERS = Json.MAPPER
-            .reader()
-            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
-    private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "update", "delete");
+    private static final String ID = "_id";
+private static final String ROUTING = "_routing";
+private static final String SOURCE = "_source";
+private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "update", "delete");
 
     @Option(
             names = "--id-field",
             paramLabel = "FIELD",
-            description = "The field with each document's id. Default: a new id for each line.")
+            description = "The field with each document's id. Default: an exported hit's _id, or else a new id for each line.")
     private @Nullable String idField;
 
-    @Option(names = "--routing-field", paramLabel = "FIELD", description = "The field with its routing key.")
+    @Option(names = "--routing-field", paramLabel = "FIELD", description = "The field with its routing key. Default: an exported hit's _routing, if it has one.")
     private @Nullable String routingField;
 
     @Option(
@@ -45,8 +48,15 @@ final class ItemParser {
             names = "--source-field",
             paramLabel = "FIELD",
             description =
-                    "The field with the document itself, such as _source in exported hits. Default: the whole line.")
+                    "The field with the document itself. Default: an exported hit's _source, or else the whole line.")
     private @Nullable String sourceField;
+
+    @Option(
+            names = "--keep-existing",
+            negatable = true,
+            description = "Skip a line if anything but such a load has written its id, or deleted it within index.gc_deletes."
+                    + " Default: on for exported hits, unless --version-field or --source-field is given.")
+    private @Nullable Boolean keepExisting;
 
     /** Ids are made here and not by the cluster, so that a bulk can be sent twice without doubling its documents. */
     private final String idPrefix = HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()) + "-";
@@ -58,13 +68,12 @@ final class ItemParser {
         }
     }
 
-    boolean versioned() {
-        return versionField != null;
-    }
+    /** An item, and its source as a tree. */
+    record Parsed(Item item, JsonNode source) {}
 
     /** Null for a blank line. Throws an IOException if the whole input is of the wrong kind. */
     @Nullable
-    Item parse(Lines.Line line) throws BadLineException, IOException {
+    Parsed parse(Lines.Line line) throws BadLineException, IOException {
         String text = decode(line);
         if (text.isEmpty()) return null;
         if (line.number() == 1 && text.startsWith("["))
@@ -77,14 +86,46 @@ final class ItemParser {
                         .anyMatch(action -> document.path(action).isObject()))
             throw new IOException(
                     "line 1 is a bulk action, and this command wants one document a line. Send that file to /_bulk");
-        String id = idField == null ? idPrefix + line.number() : key(document, idField);
-        ObjectNode action = Json.object();
-        ObjectNode options = action.putObject("index").put("_id", id);
-        if (routingField != null) options.put("routing", key(document, routingField));
-        if (versionField != null)
-            options.put("version", key(document, versionField)).put("version_type", "external");
-        return new Item(
-                line.number(), id, action + "\n" + (sourceField == null ? text : field(document, sourceField)) + "\n");
+        // No document may have these names at its top, so a line that has them is an exported hit.
+        boolean hit = document.has(SOURCE) && (document.has(ID) || SOURCE.equals(sourceField));
+        String idName = idField == null && hit && document.has(ID) ? ID : idField;
+        String sourceName = sourceField == null && hit ? SOURCE : sourceField;
+        Item item = new Item(
+                line.number(),
+                idName == null ? idPrefix + line.number() : key(document, idName),
+                routing(document, hit),
+                version(document, hit),
+                idName != null && (hit || routingField != null || versionField != null),
+                sourceName == null ? text : written(text, document, sourceName));
+        return new Parsed(item, sourceName == null ? document : field(document, sourceName));
+    }
+
+    void checkOptions() {
+        require(versionField == null || !Boolean.TRUE.equals(keepExisting), "give --version-field or --keep-existing, not both");
+    }
+
+    /** A hit has a routing key only if its document was written with one. */
+    private @Nullable String routing(JsonNode document, boolean hit) throws BadLineException {
+        String name = routingField == null && hit ? ROUTING : routingField;
+        return name == null || (name.equals(ROUTING) && !document.hasNonNull(ROUTING)) ? null : key(document, name);
+    }
+
+    private @Nullable Long version(JsonNode document, boolean hit) throws BadLineException {
+        if (versionField == null)
+            return Objects.requireNonNullElse(keepExisting, hit && sourceField == null) ? Item.LOWEST_VERSION : null;
+        try {
+            return Long.parseLong(key(document, versionField));
+        } catch (NumberFormatException e) {
+            throw new BadLineException("the field [" + versionField + "] must be a whole number of at most 18 digits");
+        }
+    }
+
+    /** The field's own text, since a parsed number could come out spelled in another way. */
+    private static String written(String line, JsonNode document, String name) throws BadLineException {
+        if (!field(document, name).isObject()) throw new BadLineException("the field [" + name + "] is not a JSON object");
+        RawJson value = RawJson.of(line.getBytes(StandardCharsets.UTF_8));
+        for (String step : steps(document, name)) value = Objects.requireNonNull(value.members().get(step));
+        return value.toString();
     }
 
     private static String decode(Lines.Line line) throws BadLineException {
@@ -104,7 +145,7 @@ final class ItemParser {
         if (!text.startsWith("{"))
             throw new BadLineException("not a JSON object; each line must hold one whole document");
         try {
-            return EXACT_NUMBERS.readTree(text);
+            return Json.MAPPER.readTree(text);
         } catch (JacksonException e) {
             throw new BadLineException("not one JSON object: " + Json.complaint(e));
         }
@@ -117,9 +158,13 @@ final class ItemParser {
     }
 
     /** Dots lead into objects, unless the document has a key with those dots in it. */
+    private static String[] steps(JsonNode document, String name) {
+        return document.has(name) ? new String[] {name} : name.split("\\.", -1);
+    }
+
     private static JsonNode field(JsonNode document, String name) throws BadLineException {
         JsonNode value = document;
-        for (String step : document.has(name) ? new String[] {name} : name.split("\\.", -1)) value = value.path(step);
+        for (String step : steps(document, name)) value = value.path(step);
         if (value.isMissingNode()) throw new BadLineException("it has no field [" + name + "]");
         return value;
     }

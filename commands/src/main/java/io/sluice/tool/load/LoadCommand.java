@@ -1,5 +1,7 @@
 package io.sluice.tool.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
 import static io.sluice.option.Arguments.require;
 
 import io.sluice.client.NodeOptions;
@@ -59,12 +61,16 @@ public final class LoadCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions servers;
 
+private final NewFields newFields = new NewFields();
+private final Fractions fractions = new Fractions();
+
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         require(
                 batchSize >= 1 && parallel >= 1 && parallel <= 256 && rate >= 0,
                 "--batch must be at least 1, --parallel from 1 to 256, and --rate at least 0");
-        Progress progress = new Progress();
+        parser.checkOptions();
+Progress progress = new Progress();
         Tally tally = new Tally(progress);
         try (FileInputStream in =
                         file.equals("-") ? new FileInputStream(FileDescriptor.in) : new FileInputStream(file);
@@ -72,14 +78,17 @@ public final class LoadCommand implements Callable<Integer> {
             try (progress) {
                 load(
                         in,
-                        new BulkSender(connection.client()::call, index, parser.versioned(), patience, tally),
+                        new BulkSender(connection.client()::call, index,  patience, tally),
                         progress);
             } finally {
                 System.out.println(tally.summary());
             }
             // A failed export often leaves an empty file, and a script must not go on to swap an alias.
             if (tally.isEmpty()) throw new IOException("the input has no documents");
-            if (tally.loaded.sum() > 0) connection.call("POST", "/" + Connection.segment(index) + "/_refresh");
+            if (tally.loaded.sum() + tally.moved.sum() > 0) {
+                connection.call("POST", "/" + Connection.segment(index) + "/_refresh");
+                fractions.warnings(connection.call("GET", "/" + Connection.segment(index) + "/_mapping")).forEach(progress::report);
+            }
         }
         return tally.rejected() == 0 ? 0 : SOME_REJECTED;
     }
@@ -92,28 +101,44 @@ public final class LoadCommand implements Callable<Integer> {
         // Under a rate the lanes still fill side by side, so smaller bulks keep them from arriving as one burst.
         int bulk = rate == 0 ? batchSize : Math.clamp(rate / parallel / 4, 1, batchSize);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-        List<Lane> lanes = Stream.generate(() -> new Lane(sender, bulk, threads))
+        List<Lane> lanes = Stream.generate(() -> new Lane(sender, newFields, bulk, threads))
                 .limit(parallel)
                 .toList();
         try {
             Lines lines = new Lines(in);
             long dueNanos = System.nanoTime();
             for (Lines.Line line; (line = lines.next()) != null; ) {
-                Item item = parse(line, sender.tally());
-                if (item != null)
-                    lanes.get(Math.floorMod(item.id().hashCode(), parallel)).add(item);
+                ItemParser.Parsed parsed = parse(line, sender.tally());
+                if (parsed != null) deal(parsed.item(), parsed.source(), lanes);
                 if (rate > 0) dueNanos = pace(dueNanos);
                 if (line.number() % bulk == 0)
                     progress.show(size == 0 ? 0 : in.getChannel().position(), size, sender.tally()::summary);
             }
-            for (Lane lane : lanes) lane.flush();
-            for (Lane lane : lanes) lane.await();
+            finish(lanes);
         } finally {
             threads.shutdownNow();
+            for (Lane lane : lanes) lane.close();
         }
     }
 
-    private @Nullable Item parse(Lines.Line line, Tally tally) throws IOException {
+    private void deal(Item item, JsonNode source, List<Lane> lanes) throws ExecutionException, InterruptedException {
+        fractions.note(item.line(), source);
+        Map<String, String> kinds = newFields.in(source);
+        if (newFields.mustWait(kinds)) {
+            finish(lanes);
+            kinds = newFields.in(source);
+        }
+        newFields.onSending(kinds);
+        lanes.get(Math.floorMod(item.id().hashCode(), parallel)).add(item, kinds.keySet());
+    }
+
+    private void finish(List<Lane> lanes) throws ExecutionException, InterruptedException {
+        for (Lane lane : lanes) lane.flush();
+        for (Lane lane : lanes) lane.await();
+        newFields.onAllDone();
+    }
+
+    private ItemParser.@Nullable Parsed parse(Lines.Line line, Tally tally) throws IOException {
         try {
             return parser.parse(line);
         } catch (ItemParser.BadLineException e) {

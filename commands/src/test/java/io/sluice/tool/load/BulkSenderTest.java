@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 class BulkSenderTest {
     private static final String BUSY = "{\"index\":{\"status\":429,\"error\":{\"reason\":\"busy\"}}}";
     private static final String DONE = "{\"index\":{\"status\":201}}";
-    private static final List<Item> ITEMS =
-            List.of(new Item(1, "a", "a"), new Item(2, "b", "b"), new Item(3, "c", "c"));
+    private static final List<BulkSender.Action> ITEMS = List.of(new BulkSender.Action(1, "a"), new BulkSender.Action(2, "b"), new BulkSender.Action(3, "c"));
 
     private final Tally tally = new Tally(new Progress());
     private final List<String> sent = new ArrayList<>();
@@ -27,10 +26,9 @@ class BulkSenderTest {
     void sendsAgainOnlyWhatWasTurnedAway() throws Exception {
         Iterator<Reply> replies = List.of(reply(429, "{}"), items(DONE, BUSY, DONE), reply(503, "{}"), items(DONE))
                 .iterator();
-        sender(_ -> replies.next(), Duration.ofMinutes(1)).send(ITEMS);
+        var results = sender(_ -> replies.next(), Duration.ofMinutes(1)).send(ITEMS);
         assertThat(sent).containsExactly("abc", "abc", "b", "b");
-        assertThat(tally.loaded.sum()).isEqualTo(3);
-        assertThat(tally.rejected()).isZero();
+        assertThat(results.values()).hasSize(3).allMatch(result -> result.refusal() == null);
     }
 
     @Test
@@ -56,7 +54,6 @@ class BulkSenderTest {
                     return cluster.apply(request);
                 },
                 "items",
-                false,
                 patience,
                 tally);
     }

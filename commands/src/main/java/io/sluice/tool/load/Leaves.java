@@ -1,0 +1,19 @@
+package io.sluice.tool.load;
+
+import java.util.function.BiConsumer;
+import com.fasterxml.jackson.databind.JsonNode;
+/** Visits a document's values by their dotted paths, as a mapping names them. */
+final class Leaves {
+    private Leaves() {}
+
+    /** An empty object counts as a value, and null does not. */
+    static void forEach(JsonNode source, BiConsumer<String, JsonNode> action) {
+        source.forEachEntry((name, value) -> visit(name, value, action));
+    }
+
+    private static void visit(String path, JsonNode value, BiConsumer<String, JsonNode> action) {
+        if (value.isArray()) value.forEach(element -> visit(path, element, action));
+        else if (!value.isEmpty()) value.forEachEntry((name, member) -> visit(path + "." + name, member, action));
+        else if (!value.isNull()) action.accept(path, value);
+    }
+}

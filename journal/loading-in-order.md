@@ -1,0 +1,28 @@
+# Loading in parallel with the result of loading in order
+
+**Problem.** `sluice load` sends eight bulks at once. Line 1 had `"price": 10.99` and 39 more had `10`; another lane won the race to map the field, and it
+became a `long`. The promise that the last line for an id wins also failed when its routing key changed or its version tied.
+
+## New fields
+
+| Option | Outcome |
+|---|---|
+| Work out the mapping in the command and `PUT` it | Needs the admin role, and a second copy of the rules for templates and dates |
+| Send each line that has a new path alone, and wait | 100 ms a line for input whose keys are ids, under `dynamic: false` |
+| **Wait only when two lines in flight disagree about the kind of an unsettled path** | Uniform input never waits, and other input waits once for each such path |
+
+Loading in order still maps `10` then `10.99` as a `long`, as OpenSearch does, so the command names such a field when it ends.
+
+## The last line for an id
+
+Only the command can know that two lines share an id, since they go to different shards. It keeps each id's last key and version in a hash table in a temporary file.
+
+- Deleting under the old key *before* the new line loses the item if that line is then rejected.
+- Deleting *after* it removes the new line if both keys lead to one shard. So the old key is read first.
+- `external_gte` for every line would settle ties, and would also revive an item that a feed deleted at that version. It is used only against the input's own earlier line.
+
+## Migrating without versions
+
+A feed with internal versions cannot be compared with an export. The old cluster's `_version` restarts at 1 a minute after a delete. Its `_seq_no` never does, but
+two of them cannot be compared once an id has changed shards, and the feed would have to pass it on. What works with no change to the feed is to
+load every line at external version 0: any write or delete that the new index has seen has a version of at least 1, and wins.
