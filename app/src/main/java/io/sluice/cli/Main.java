@@ -1,6 +1,5 @@
 package io.sluice.cli;
 
-import io.sluice.tool.export.ExportCommand;
 import io.sluice.bench.BenchCommand;
 import io.sluice.bench.DemoCommand;
 import io.sluice.check.CheckCommand;
@@ -16,6 +15,7 @@ import io.sluice.security.UserCommand;
 import io.sluice.teststore.StoreCommand;
 import io.sluice.tool.DrainCommand;
 import io.sluice.tool.StatusCommand;
+import io.sluice.tool.export.ExportCommand;
 import io.sluice.tool.load.LoadCommand;
 import io.sluice.tool.verify.VerifyCommand;
 import java.nio.file.FileSystemException;
@@ -41,7 +41,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             DrainCommand.class,
             LoadCommand.class,
-ExportCommand.class,
+            ExportCommand.class,
             VerifyCommand.class,
             NodeCommand.class,
             CoordinatorCommand.class,

@@ -1,10 +1,5 @@
 package io.sluice.tool;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,12 +12,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadIT {
     @RegisterExtension
@@ -105,20 +105,26 @@ class LoadIT {
 
     @Test
     void newFieldsGetTheTypesThatLoadingInOrderWouldGive() throws IOException {
-        CLUSTER.call("PUT", "/ordered", "{\"settings\": {\"number_of_shards\": 4}}").ok();
+        CLUSTER.call("PUT", "/ordered", "{\"settings\": {\"number_of_shards\": 4}}")
+                .ok();
         StringBuilder lines = new StringBuilder("{\"price\": 1, \"price\": 2}\n{\"price\": 7, \"_index\": 1}\n");
         lines.append("{\"price\": 10.99, \"code\": \"12 B\", \"seller\": {\"stars\": 4.5}, \"stock\": 3}\n");
         lines.repeat("{\"price\": 10, \"code\": \"2026-01-05\", \"seller.stars\": 4, \"stock\": 2.5}\n", 39);
         lines.append("{\"late\": 0.5}\n").repeat("{\"late\": 1}\n", 39);
 
         for (String index : List.of("ordered", "missing")) {
-            assertThat(load(index, lines.toString().getBytes(StandardCharsets.UTF_8), "--batch=3").output())
+            assertThat(load(index, lines.toString().getBytes(StandardCharsets.UTF_8), "--batch=3")
+                            .output())
                     .contains("80 loaded, 2 rejected", "line 4: [stock] has a fraction and is mapped as long");
             JsonNode fields = CLUSTER.get("/" + index + "/_mapping").ok().at("/" + index + "/mappings/properties");
             assertThat(Stream.of("price", "code", "seller/properties/stars", "stock", "late")
-                    .map(path -> fields.at("/" + path + "/type").asText()))
+                            .map(path -> fields.at("/" + path + "/type").asText()))
                     .containsExactly("float", "text", "float", "long", "float");
-            assertThat(CLUSTER.get("/" + index + "/_count?q=price:%3E10").ok().path("count").asInt()).isOne();
+            assertThat(CLUSTER.get("/" + index + "/_count?q=price:%3E10")
+                            .ok()
+                            .path("count")
+                            .asInt())
+                    .isOne();
         }
     }
 
@@ -131,7 +137,8 @@ class LoadIT {
                 {"_id": "b", "_source": {"n": 2}}
                 """.getBytes(StandardCharsets.UTF_8);
         assertThat(load(index, hits, option).succeeded().output()).contains("2 loaded, 0 rejected");
-        assertThat(CLUSTER.get("/" + index + "/_doc/a?routing=s1").body()).contains("\"_routing\":\"s1\"", "{\"n\": 1e2, \"zero\": -0.0}");
+        assertThat(CLUSTER.get("/" + index + "/_doc/a?routing=s1").body())
+                .contains("\"_routing\":\"s1\"", "{\"n\": 1e2, \"zero\": -0.0}");
         assertThat(CLUSTER.get("/" + index + "/_doc/b").ok().has("_routing")).isFalse();
     }
 
@@ -139,7 +146,11 @@ class LoadIT {
     @ValueSource(strings = {"--parallel=3", "--version-field=version", "--keep-existing"})
     void theLastLineForAnIdWinsWhateverItsRouting(String option) throws IOException {
         String index = "last" + option.length();
-        CLUSTER.call("PUT", "/" + index, "{\"settings\": {\"number_of_shards\": 3}, \"mappings\": {\"properties\": {\"line\": {\"type\": \"long\"}}}}").ok();
+        CLUSTER.call(
+                        "PUT",
+                        "/" + index,
+                        "{\"settings\": {\"number_of_shards\": 3}, \"mappings\": {\"properties\": {\"line\": {\"type\": \"long\"}}}}")
+                .ok();
         Random random = new Random(1);
         StringBuilder lines = new StringBuilder();
         Map<String, Integer> versions = new HashMap<>();
@@ -148,14 +159,25 @@ class LoadIT {
             String id = "item" + line % 50;
             int version = option.contains("version") ? 1 + random.nextInt(3) : 0;
             boolean bad = random.nextInt(10) == 0;
-            lines.append("{\"id\": \"%s\", \"seller\": %d, \"version\": %d, \"line\": %s}\n".formatted(id, random.nextInt(4), version, bad ? "true" : line));
+            lines.append("{\"id\": \"%s\", \"seller\": %d, \"version\": %d, \"line\": %s}\n"
+                    .formatted(id, random.nextInt(4), version, bad ? "true" : line));
             if (!bad && versions.merge(id, version, Math::max) == version) expected.put(id, line);
         }
         // The second run is that of someone who cannot tell how far the first one came.
         for (int run = 0; run < 2; run++) {
-            load(index, lines.toString().getBytes(StandardCharsets.UTF_8), "--id-field=id", "--routing-field=seller", option);
-            assertThat(CLUSTER.get("/" + index + "/_search?size=200").ok().at("/hits/hits").valueStream()
-                    .map(hit -> Map.entry(hit.path("_id").asText(), hit.at("/_source/line").asInt())))
+            load(
+                    index,
+                    lines.toString().getBytes(StandardCharsets.UTF_8),
+                    "--id-field=id",
+                    "--routing-field=seller",
+                    option);
+            assertThat(CLUSTER.get("/" + index + "/_search?size=200")
+                            .ok()
+                            .at("/hits/hits")
+                            .valueStream()
+                            .map(hit -> Map.entry(
+                                    hit.path("_id").asText(),
+                                    hit.at("/_source/line").asInt())))
                     .containsExactlyInAnyOrderElementsOf(expected.entrySet());
         }
     }

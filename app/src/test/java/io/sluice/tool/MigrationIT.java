@@ -1,25 +1,27 @@
 package io.sluice.tool;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.Waiting;
+import io.sluice.json.Json;
 import io.sluice.launch.Script;
+import io.sluice.launch.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
 import java.util.stream.IntStream;
-import io.sluice.json.Json;
-import java.util.List;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.sluice.launch.TestCluster;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.sluice.Waiting;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The recipe of docs/migrating.md, under a feed that never pauses. Each step is a call in {@link #migrate}. */
 class MigrationIT {
     private static final int ITEMS = 3_000;
@@ -39,8 +41,13 @@ class MigrationIT {
     void migrate(boolean externalVersions) throws Exception {
         String old = "old-" + externalVersions;
         String next = "new-" + externalVersions;
-        CLUSTER.call("PUT", "/" + old, "{\"settings\": {\"number_of_shards\": 2, \"refresh_interval\": \"20s\"}}").ok();
-        send(old, IntStream.range(0, ITEMS).mapToObj(item -> change(item, false, externalVersions)).collect(Collectors.joining()));
+        CLUSTER.call("PUT", "/" + old, "{\"settings\": {\"number_of_shards\": 2, \"refresh_interval\": \"20s\"}}")
+                .ok();
+        send(
+                old,
+                IntStream.range(0, ITEMS)
+                        .mapToObj(item -> change(item, false, externalVersions))
+                        .collect(Collectors.joining()));
         fed = List.of(old);
         AtomicBoolean enough = new AtomicBoolean();
         CompletableFuture<Void> feed = CompletableFuture.runAsync(() -> {
@@ -48,14 +55,26 @@ class MigrationIT {
         });
         try {
             awaitRounds(feed);
-            CLUSTER.call("PUT", "/" + next, "{\"settings\": {\"number_of_shards\": 3, \"gc_deletes\": \"7d\"}}").ok();
+            CLUSTER.call("PUT", "/" + next, "{\"settings\": {\"number_of_shards\": 3, \"gc_deletes\": \"7d\"}}")
+                    .ok();
             fed = List.of(old, next);
             awaitRounds(feed);
             String file = folder.resolve("items.jsonl.gz").toString();
-            assertThat(Script.run("export", old, file, "--batch=500", "--url", CLUSTER.url()).succeeded().output()).contains("exported");
+            assertThat(Script.run("export", old, file, "--batch=500", "--url", CLUSTER.url())
+                            .succeeded()
+                            .output())
+                    .contains("exported");
             awaitRounds(feed);
-            assertThat(Script.run("load", next, file, externalVersions ? "--version-field=_version" : "--batch=1000", "--url", CLUSTER.url())
-                    .succeeded().output()).contains("skipped");
+            assertThat(Script.run(
+                                    "load",
+                                    next,
+                                    file,
+                                    externalVersions ? "--version-field=_version" : "--batch=1000",
+                                    "--url",
+                                    CLUSTER.url())
+                            .succeeded()
+                            .output())
+                    .contains("skipped");
         } finally {
             enough.set(true);
             feed.join();
@@ -65,14 +84,18 @@ class MigrationIT {
 
     @Test
     void anExportThatFailsLeavesNoFile() throws IOException {
-        assertThat(Script.run("export", "absent", folder.resolve("out").toString(), "--url", CLUSTER.url()).failure()).contains("absent");
+        assertThat(Script.run("export", "absent", folder.resolve("out").toString(), "--url", CLUSTER.url())
+                        .failure())
+                .contains("absent");
         assertThat(folder).isEmptyDirectory();
     }
 
     private void feedOnce(boolean externalVersions) {
         List<String> indices = fed;
         rounds.incrementAndGet();
-        String bulk = random.ints(0, ITEMS).distinct().limit(20)
+        String bulk = random.ints(0, ITEMS)
+                .distinct()
+                .limit(20)
                 .mapToObj(item -> change(item, random.nextInt(3) == 0, externalVersions))
                 .collect(Collectors.joining());
         for (String index : indices) send(index, bulk);
@@ -80,7 +103,8 @@ class MigrationIT {
 
     private void awaitRounds(CompletableFuture<Void> feed) {
         int wanted = rounds.get() + 4;
-        Waiting.eventually(() -> assertThat(feed.isDone() || rounds.get() >= wanted).isTrue());
+        Waiting.eventually(
+                () -> assertThat(feed.isDone() || rounds.get() >= wanted).isTrue());
     }
 
     /** Only some items have a routing key. */
@@ -93,12 +117,19 @@ class MigrationIT {
     }
 
     private static void send(String index, String bulk) {
-        assertThat(CLUSTER.call("POST", "/" + index + "/_bulk", bulk).ok().path("errors").asBoolean()).isFalse();
+        assertThat(CLUSTER.call("POST", "/" + index + "/_bulk", bulk)
+                        .ok()
+                        .path("errors")
+                        .asBoolean())
+                .isFalse();
     }
 
     private static List<String> contents(String index) {
         CLUSTER.call("POST", "/" + index + "/_refresh", "").ok();
-        return CLUSTER.get("/" + index + "/_search?size=10000&sort=_id").ok().at("/hits/hits").valueStream()
+        return CLUSTER.get("/" + index + "/_search?size=10000&sort=_id")
+                .ok()
+                .at("/hits/hits")
+                .valueStream()
                 .map(hit -> hit.path("_id") + " " + hit.path("_routing") + " " + hit.path("_source"))
                 .toList();
     }

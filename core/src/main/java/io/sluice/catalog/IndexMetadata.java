@@ -1,9 +1,9 @@
 package io.sluice.catalog;
 
-import java.time.Duration;
-import io.sluice.json.TimeValues;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.id.ShardId;
+import io.sluice.json.TimeValues;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -28,8 +28,8 @@ public record IndexMetadata(
         ObjectNode aliases) {
 
     public static final int MAX_SHARDS = 4096;
-public static final String GC_DELETES = "gc_deletes";
-public static final String DEFAULT_GC_DELETES = "60s";
+    public static final String GC_DELETES = "gc_deletes";
+    public static final String DEFAULT_GC_DELETES = "60s";
 
     /** The setting by which OpenSearch shows that an index is closed. */
     private static final String CLOSED = "verified_before_close";

@@ -121,8 +121,8 @@ public final class LuceneStorage implements ShardStorage {
                                 resources.limits().maxSegmentBytes()));
                 writer = opened;
                 lastWriterTerm = term;
-opened.markerFiles().inherit(start.files());
-return opened;
+                opened.markerFiles().inherit(start.files());
+                return opened;
             }
         }
     }

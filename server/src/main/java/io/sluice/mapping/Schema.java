@@ -59,6 +59,13 @@ public final class Schema {
         return of(IndexRules.of(settings), mappings);
     }
 
+    /** As {@link #of}, with the checks that only a mapping which is not stored yet must pass. */
+    public static Schema ofNew(ObjectNode settings, ObjectNode mappings) {
+        Schema schema = of(settings, mappings);
+        schema.refuseCopyFaultsBeyond(List.of());
+        return schema;
+    }
+
     static Schema of(IndexRules rules, ObjectNode mappings) {
         return new Schema(rules, new MappingMerger(rules.maxDepth(), false).merge(Json.object(), mappings));
     }
@@ -98,9 +105,11 @@ public final class Schema {
         return fields.containsKey(parent) ? parent : field.name();
     }
 
-    /** The fields whose values {@code copy_to} also gives to the named one. */
-    List<String> copiedTo(String name) {
-        return copySources.getOrDefault(name, List.of());
+    /** Its own {@link #sourcePath}, and those of the fields that {@code copy_to} fills it from. */
+    public List<String> sourcePaths(MappedField field) {
+        String own = sourcePath(field);
+        return Stream.concat(Stream.of(own), copySources.getOrDefault(own, List.of()).stream())
+                .toList();
     }
 
     /** Whether the name is one of a document's metadata fields, which a mapping cannot define. */
@@ -187,7 +196,15 @@ public final class Schema {
         // A document that was written without a key could no longer be read, updated or deleted by its id.
         if (merged.routingRequired() != routingRequired())
             throw MappingMerger.conflict("_routing", "required", routingRequired(), merged.routingRequired());
+        // A stored mapping may have such a fault from before they were refused, and can still be extended.
+        merged.refuseCopyFaultsBeyond(CopyTargets.faults(root, fields.values()));
         return merged;
+    }
+
+    private void refuseCopyFaultsBeyond(List<String> known) {
+        for (String fault : CopyTargets.faults(root, fields.values())) {
+            if (!known.contains(fault)) throw SluiceException.mapping(fault);
+        }
     }
 
     /** Describes a field that the index writer adds, so that queries and sorts can use it. */

@@ -36,10 +36,10 @@ public record ShownField(MappedField field, @Nullable ValueFormat format) {
 
     /** The values that a source has for it, as they were indexed. */
     public List<JsonNode> inSource(Schema schema, JsonNode source) {
-        String path = schema.sourcePath(field);
-        if (field instanceof MappedGeoPoint) return places(SourcePaths.follow(source, path));
+
+        if (field instanceof MappedGeoPoint) return places(SourcePaths.follow(source, schema.sourcePath(field)));
         List<JsonNode> values = new ArrayList<>();
-        for (String text : indexedTexts(Stream.concat(Stream.of(path), schema.copiedTo(path).stream()), source)) {
+        for (String text : indexedTexts(schema.sourcePaths(field).stream(), source)) {
             // As text, since a date's format may count in seconds, and a number is taken for milliseconds.
             JsonNode value = TextNode.valueOf(text);
             try {

@@ -27,6 +27,15 @@ record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
                     caret < 0 ? entry : entry.substring(0, caret),
                     caret < 0 ? 1 : Float.parseFloat(entry.substring(caret + 1)));
         }
+        return matching(scope, patterns);
+    }
+
+    /** One name or pattern, in which a caret is only a character. */
+    static FieldWeights named(QueryScope scope, String pattern) {
+        return matching(scope, Map.of(pattern, 1f));
+    }
+
+    private static FieldWeights matching(QueryScope scope, Map<String, Float> patterns) {
         Map<MappedField, Float> boosts = new LinkedHashMap<>();
         patterns.forEach((pattern, boost) -> {
             boolean wildcard = pattern.contains("*");

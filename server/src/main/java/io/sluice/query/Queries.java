@@ -10,11 +10,14 @@ import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 
 /** Ways to wrap and join Lucene queries that several query types share. */
 final class Queries {
     /** Boosts multiply down a tree, and a score must stay a finite float. */
-    private static final float MAX_FACTOR = 1e12f;
+    private static final double MAX_FACTOR = 1e12;
+
+    private static final double MAX_BOOST_PRODUCT = 1e30;
 
     private Queries() {}
 
@@ -28,6 +31,33 @@ final class Queries {
 
     static Query boost(Query query, float boost) {
         return boost == 1 || query instanceof MatchNoDocsQuery ? query : new BoostQuery(query, boost);
+    }
+
+    /** Past a float's range a score would not even be infinite, but no number at all, and hits would come in any order. */
+    static Query requireFiniteBoosts(Query query) {
+        query.visit(new Boosts(1));
+        return query;
+    }
+
+    private static final class Boosts extends QueryVisitor {
+        private final double product;
+
+        Boosts(double product) {
+            if (product > MAX_BOOST_PRODUCT)
+                throw SluiceException.illegalArgument(
+                        "nested boosts multiply a score by more than " + MAX_BOOST_PRODUCT);
+            this.product = product;
+        }
+
+        @Override
+        public QueryVisitor getSubVisitor(BooleanClause.Occur occur, Query parent) {
+            return parent instanceof BoostQuery boosted ? new Boosts(product * boosted.getBoost()) : this;
+        }
+
+        @Override
+        public boolean acceptField(String field) {
+            return false;
+        }
     }
 
     static Query best(List<Query> queries, float tieBreaker) {

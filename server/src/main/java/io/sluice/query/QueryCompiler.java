@@ -36,7 +36,8 @@ public final class QueryCompiler {
     public static CompiledQuery compile(Schema schema, JsonNode query, long nowMillis) {
         var scope = new QueryScope(schema, nowMillis);
         try {
-            return new CompiledQuery(new QueryCompiler(scope).query(query), scope.usedNow());
+            return new CompiledQuery(
+                    Queries.requireFiniteBoosts(new QueryCompiler(scope).query(query)), scope.usedNow());
         } catch (IndexSearcher.TooManyClauses e) {
             throw new SluiceException(
                     400, "too_many_clauses", "a query may have at most " + e.getMaxClauseCount() + " clauses");

@@ -174,6 +174,6 @@ final class QueryString extends QueryParser {
     }
 
     private FieldWeights fields(@Nullable String name) {
-        return name == null ? defaultFields : FieldWeights.of(matcher.scope(), List.of(name));
+        return name == null ? defaultFields : FieldWeights.named(matcher.scope(), name);
     }
 }

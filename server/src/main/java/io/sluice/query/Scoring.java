@@ -58,8 +58,9 @@ record Scoring(List<Part> parts, Fold fold, Blend blend, float maxFactor) {
                     case MAX -> Math.max(queryScore, factor);
                     case MIN -> Math.min(queryScore, factor);
                 };
-        if (!(score >= 0))
-            throw SluiceException.illegalArgument("[function_score] produced the invalid score " + score);
+        if (!(score >= 0) || Float.isInfinite(score))
+            throw SluiceException.illegalArgument("[function_score] produced the invalid score " + score
+                    + ". A score must be from 0 to " + Float.MAX_VALUE);
         return score;
     }
 }

@@ -2,10 +2,10 @@ package io.sluice.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.json.TimeValues;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.json.Json;
+import io.sluice.json.TimeValues;
 import io.sluice.source.SourceFilter;
 import java.time.Duration;
 import java.util.ArrayList;

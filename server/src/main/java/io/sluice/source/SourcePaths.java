@@ -10,7 +10,21 @@ public final class SourcePaths {
 
     /** The strings, numbers and booleans, in the document's order. */
     public static List<JsonNode> values(JsonNode source, String path) {
-        return valuesAndNulls(source, path).filter(node -> !node.isNull()).toList();
+        return values(source, List.of(path)).toList();
+    }
+
+    /** The same for several paths, still in the document's order. */
+    public static Stream<JsonNode> values(JsonNode source, List<String> paths) {
+        return elements(source).flatMap(JsonNode::propertyStream).flatMap(member -> {
+            String inside = member.getKey() + ".";
+            if (paths.contains(member.getKey()) && !member.getValue().isObject())
+                return elements(member.getValue()).filter(node -> node.isValueNode() && !node.isNull());
+            List<String> deeper = paths.stream()
+                    .filter(path -> path.startsWith(inside))
+                    .map(path -> path.substring(inside.length()))
+                    .toList();
+            return deeper.isEmpty() ? Stream.empty() : values(member.getValue(), deeper);
+        });
     }
 
     public static Stream<JsonNode> valuesAndNulls(JsonNode source, String path) {

@@ -12,14 +12,17 @@ import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HighlightTest {
     private static SearchRig rig;
@@ -79,5 +82,52 @@ class HighlightTest {
                 _ -> new PrefixQuery(new Term("tag", "re")));
         JsonNode marked = highlighter.highlight(Json.toBytes(json("{'tag':['reddish','red']}")), () -> {});
         assertThat(marked).isEqualTo(json("{'tag':['<em>red</em>']}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"all", "all.words"})
+    void aTargetOfCopyToShowsWhatWasCopiedInTheDocumentsOrder(String field) throws IOException {
+        String mappings = """
+                {'properties':{'all':{'type':'text','store':true,'fields':{'words':{'type':'text'}}},
+                  'title':{'type':'text','copy_to':'all'},'by':{'properties':{'name':{'type':'keyword','copy_to':'all'}}}}}""";
+        assertThat(marks(
+                        "{}",
+                        mappings,
+                        field,
+                        "red",
+                        "{'title':'red hat','all':'own red','by':[{'name':'Red Co'},{'name':'Acme'}]}"))
+                .containsExactly("<em>red</em> hat", "own <em>red</em>", "<em>Red</em> Co");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            television | a <b>TV</b> stand            | a <b><em>TV</em></b> stand
+            fi         | <p><i>Wi-Fi</i></p> router   | <p><i><em>Wi-Fi</em></i></p> router
+            wireless   | <i>Wi-Fi</i> router          | <i><em>Wi-Fi</em></i> router
+            router     | <b>rou</b>ter                | <b><em>rou</em></b><em>ter</em>
+            """)
+    void aMarkNeverTakesInATagOfTheText(String word, String text, String expected) throws IOException {
+        String settings = """
+                {'analysis':{'filter':{'same':{'type':'synonym_graph','synonyms':['tv, television','wi-fi, wireless']}},
+                  'analyzer':{'default':{'char_filter':'html_strip','tokenizer':'whitespace',
+                    'filter':['lowercase','same','word_delimiter_graph']}}}}""";
+        assertThat(marks(settings, "{'properties':{'t':{'type':'text'}}}", "t", word, "{'t':'" + text + "'}"))
+                .containsExactly(expected);
+    }
+
+    private static List<String> marks(String settings, String mappings, String field, String word, String source)
+            throws IOException {
+        var highlighter = new Highlighter(
+                SearchRequest.parse(Options.of("search", json("{'highlight':{'fields':{'" + field + "':{}}}}")))
+                        .contents()
+                        .highlights(),
+                Schema.of((ObjectNode) json(settings), (ObjectNode) json(mappings)),
+                _ -> new TermQuery(new Term(field, word)));
+        return highlighter
+                .highlight(Json.toBytes(json(source)), () -> {})
+                .path(field)
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
     }
 }

@@ -35,7 +35,17 @@ public final class FakeCatalog implements CatalogService {
 
     public void replaceSettings(String settings) {
         IndexMetadata old = index();
-        current = current.with(new IndexMetadata(old.name(), old.uuid(), 0, old.shards(), 0, 1000, parse(settings), old.mappings(), old.mappingVersion() + 1, old.aliases()));
+        current = current.with(new IndexMetadata(
+                old.name(),
+                old.uuid(),
+                0,
+                old.shards(),
+                0,
+                1000,
+                parse(settings),
+                old.mappings(),
+                old.mappingVersion() + 1,
+                old.aliases()));
     }
 
     private static ObjectNode parse(String json) {

@@ -1,40 +1,49 @@
 package io.sluice.tool.export;
 
-import java.io.BufferedOutputStream;
-import java.util.concurrent.Callable;
-import io.sluice.tool.Connection;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import picocli.CommandLine.Mixin;
-import io.sluice.client.NodeOptions;
-import picocli.CommandLine.Option;
-import java.io.OutputStream;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.sluice.tool.Progress;
-import io.sluice.json.RawJson;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import io.sluice.tool.Text;
 import static io.sluice.option.Arguments.require;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.client.NodeOptions;
+import io.sluice.json.RawJson;
+import io.sluice.tool.Connection;
+import io.sluice.tool.Progress;
+import io.sluice.tool.Text;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code sluice export}. */
-@Command(name = "export", description = "Writes every document of an index in Sluice or OpenSearch as one line, with its id, routing key and version.")
+@Command(
+        name = "export",
+        description =
+                "Writes every document of an index in Sluice or OpenSearch as one line, with its id, routing key and version.")
 public final class ExportCommand implements Callable<Integer> {
     private static final int BUFFER_BYTES = 1 << 16;
 
-    @Parameters(index = "0", paramLabel = "INDEX", description = "The index or alias. It is refreshed first, which needs the right to write.")
+    @Parameters(
+            index = "0",
+            paramLabel = "INDEX",
+            description = "The index or alias. It is refreshed first, which needs the right to write.")
     private String index;
 
-    @Parameters(index = "1", paramLabel = "FILE", description = "It is gzipped if its name ends in .gz, and appears only once it is whole.")
+    @Parameters(
+            index = "1",
+            paramLabel = "FILE",
+            description = "It is gzipped if its name ends in .gz, and appears only once it is whole.")
     private Path file;
 
     @Option(names = "--batch", description = "The most documents in one request.")
@@ -46,16 +55,21 @@ public final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         require(batchSize >= 1, "--batch must be at least 1");
-        require(!file.toString().equals("-") && (Files.notExists(file) || Files.isRegularFile(file)),
+        require(
+                !file.toString().equals("-") && (Files.notExists(file) || Files.isRegularFile(file)),
                 "FILE must be an ordinary file, since the reader of a pipe would take a part for the whole");
         Path unfinished = Files.createTempFile(file.toAbsolutePath().getParent(), "sluice-export", ".part");
         unfinished.toFile().deleteOnExit();
         try (Connection connection = Connection.open(servers);
                 Scroll scroll = new Scroll(connection.client(), index, batchSize)) {
             // A write that was acknowledged and not yet refreshed would be left out.
-            JsonNode refreshed = connection.call("POST", "/" + Connection.segment(index) + "/_refresh").path("_shards");
-            if (refreshed.path("failed").asInt() > 0) throw new IOException("some shards could not be refreshed: " + refreshed);
-            try (OutputStream out = open(unfinished); Progress progress = new Progress()) {
+            JsonNode refreshed = connection
+                    .call("POST", "/" + Connection.segment(index) + "/_refresh")
+                    .path("_shards");
+            if (refreshed.path("failed").asInt() > 0)
+                throw new IOException("some shards could not be refreshed: " + refreshed);
+            try (OutputStream out = open(unfinished);
+                    Progress progress = new Progress()) {
                 for (var page = scroll.next(); !page.isEmpty(); page = scroll.next()) {
                     for (Map<String, RawJson> hit : page) out.write(line(hit));
                     progress.show(scroll.given(), scroll.total(), () -> Text.count(scroll.given()) + " exported");
@@ -72,13 +86,15 @@ public final class ExportCommand implements Callable<Integer> {
 
     private OutputStream open(Path path) throws IOException {
         OutputStream out = Files.newOutputStream(path);
-        return new BufferedOutputStream(file.toString().endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out, BUFFER_BYTES);
+        return new BufferedOutputStream(
+                file.toString().endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out, BUFFER_BYTES);
     }
 
     /** In JSON a line break can only stand between values, where a space means the same. */
     private static byte[] line(Map<String, RawJson> hit) throws IOException {
         Scroll.member(hit, "_source");
         hit.keySet().retainAll(Set.of("_id", "_routing", "_version", "_source"));
-        return (RawJson.object(hit).toString().replace('\n', ' ').replace('\r', ' ') + "\n").getBytes(StandardCharsets.UTF_8);
+        return (RawJson.object(hit).toString().replace('\n', ' ').replace('\r', ' ') + "\n")
+                .getBytes(StandardCharsets.UTF_8);
     }
 }

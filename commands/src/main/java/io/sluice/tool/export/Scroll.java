@@ -1,18 +1,19 @@
 package io.sluice.tool.export;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.client.Client;
 import io.sluice.client.Reply;
-import io.sluice.tool.Connection;
-import java.time.Duration;
-import java.io.IOException;
+import io.sluice.client.Request;
 import io.sluice.json.Json;
-import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.json.RawJson;
+import io.sluice.tool.Connection;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.json.RawJson;
-import io.sluice.client.Request;
+
 /** Every document of an index as of one instant, page by page. It ends with an exception unless it has given them all. */
 final class Scroll implements AutoCloseable {
     private static final String KEEP_ALIVE = "10m";
@@ -27,8 +28,10 @@ final class Scroll implements AutoCloseable {
     /** Primaries answer, since a replica can lack what a refresh has just covered. */
     Scroll(Client client, String index, int pageSize) {
         this.client = client;
-        ObjectNode body = Json.object().put("size", pageSize).put("version", true).put("sort", "_doc");
-        this.opening = Request.of("POST",
+        ObjectNode body =
+                Json.object().put("size", pageSize).put("version", true).put("sort", "_doc");
+        this.opening = Request.of(
+                "POST",
                 "/" + Connection.segment(index) + "/_search?preference=_primary&allow_partial_search_results=false"
                         + "&allow_no_indices=false&scroll=" + KEEP_ALIVE,
                 body.toString());
@@ -51,19 +54,25 @@ final class Scroll implements AutoCloseable {
         if (id == null) total = member(hits, "total").tree().path("value").asLong();
         id = member(answer, "_scroll_id").tree().asText();
         JsonNode shards = member(answer, "_shards").tree();
-        if (member(answer, "timed_out").tree().asBoolean() || shards.path("successful").asInt() < shards.path("total").asInt())
+        if (member(answer, "timed_out").tree().asBoolean()
+                || shards.path("successful").asInt() < shards.path("total").asInt())
             throw new IOException("some shards did not answer: " + shards);
         List<RawJson> page = member(hits, "hits").elements();
         given += page.size();
-        if (page.isEmpty() && given != total) throw new IOException("the scroll gave " + given + " of " + total + " documents");
+        if (page.isEmpty() && given != total)
+            throw new IOException("the scroll gave " + given + " of " + total + " documents");
         return page.stream().map(RawJson::members).toList();
     }
 
     /** Each request moves the scroll on, so one whose answer was lost is never sent again. */
     private Reply nextPage(String scrollId) throws InterruptedException {
-        String body = Json.object().put("scroll_id", scrollId).put("scroll", KEEP_ALIVE).toString();
+        String body = Json.object()
+                .put("scroll_id", scrollId)
+                .put("scroll", KEEP_ALIVE)
+                .toString();
         for (int refusals = 0; ; refusals++) {
-            Reply reply = client.call(Request.of("POST", "/_search/scroll", body).atMostOnce());
+            Reply reply =
+                    client.call(Request.of("POST", "/_search/scroll", body).atMostOnce());
             if (reply.status() != 429 || refusals == MAX_REFUSALS) return reply;
             Thread.sleep(Duration.ofSeconds(1));
         }
@@ -77,6 +86,10 @@ final class Scroll implements AutoCloseable {
 
     @Override
     public void close() {
-        if (id != null) client.call(Request.of("DELETE", "/_search/scroll", Json.object().put("scroll_id", id).toString()));
+        if (id != null)
+            client.call(Request.of(
+                    "DELETE",
+                    "/_search/scroll",
+                    Json.object().put("scroll_id", id).toString()));
     }
 }

@@ -1,19 +1,20 @@
 package io.sluice.tool.load;
 
-import io.sluice.client.Reply;
-import java.util.stream.Collectors;
-import io.sluice.tool.Connection;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.io.IOException;
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.client.Reply;
+import io.sluice.client.Request;
+import io.sluice.tool.Connection;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.sluice.client.Request;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Sends actions until each is done or refused for good. Every action names its id, so a resend is harmless. */
 record BulkSender(Function<Request, Reply> cluster, String index, Duration patience, Tally tally) {
     private static final long FIRST_PAUSE_MILLIS = 100;
@@ -39,10 +40,13 @@ record BulkSender(Function<Request, Reply> cluster, String index, Duration patie
         for (Retries retries = new Retries(); !left.isEmpty(); ) {
             String reason = attempt(left, results);
             List<Action> sent = left;
-            left = sent.stream().filter(action -> !results.containsKey(action.line())).toList();
+            left = sent.stream()
+                    .filter(action -> !results.containsKey(action.line()))
+                    .toList();
             if (left.isEmpty()) break;
             tally.retried.add(left.size());
-            retries = retries.pause(left.size() < sent.size(), patience, left.getFirst().line(), reason);
+            retries = retries.pause(
+                    left.size() < sent.size(), patience, left.getFirst().line(), reason);
         }
         return results;
     }
@@ -54,7 +58,8 @@ record BulkSender(Function<Request, Reply> cluster, String index, Duration patie
             if (!reply.ok() && !reply.mayPass()) throw new IOException(Connection.explain(reply));
             JsonNode failure = reply.ok() ? reply.json().findValue("error") : null;
             if (reply.ok() && failure == null) return reply.json();
-            retries = retries.pause(false, patience, line, failure == null ? Connection.explain(reply) : describe(failure));
+            retries = retries.pause(
+                    false, patience, line, failure == null ? Connection.explain(reply) : describe(failure));
         }
     }
 
@@ -63,7 +68,8 @@ record BulkSender(Function<Request, Reply> cluster, String index, Duration patie
             this(Instant.now(), FIRST_PAUSE_MILLIS);
         }
 
-        Retries pause(boolean progressed, Duration patience, long line, String reason) throws IOException, InterruptedException {
+        Retries pause(boolean progressed, Duration patience, long line, String reason)
+                throws IOException, InterruptedException {
             if (!progressed && !Instant.now().isBefore(since.plus(patience)))
                 throw new IOException("gave up on line " + line + " after " + patience.toSeconds() + " s: " + reason);
             Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis));
@@ -73,8 +79,10 @@ record BulkSender(Function<Request, Reply> cluster, String index, Duration patie
 
     /** Adds the results that are final, and returns why the others are not. */
     private String attempt(List<Action> actions, Map<Long, Result> results) throws IOException, InterruptedException {
-        String path = "/" + Connection.segment(index) + "/_bulk?filter_path=items.*.status,items.*.error,items.*._index";
-        Reply reply = cluster.apply(Request.of("POST", path, actions.stream().map(Action::text).collect(Collectors.joining())));
+        String path =
+                "/" + Connection.segment(index) + "/_bulk?filter_path=items.*.status,items.*.error,items.*._index";
+        Reply reply = cluster.apply(
+                Request.of("POST", path, actions.stream().map(Action::text).collect(Collectors.joining())));
         if (reply.ok()) return sort(actions, reply.json().path("items"), results);
         if (reply.mayPass()) return Connection.explain(reply);
         if (reply.status() != 400 && reply.status() != 413) throw new IOException(Connection.explain(reply));
@@ -89,7 +97,8 @@ record BulkSender(Function<Request, Reply> cluster, String index, Duration patie
     }
 
     private static String sort(List<Action> actions, JsonNode items, Map<Long, Result> results) throws IOException {
-        if (items.size() != actions.size()) throw new IOException("a bulk of " + actions.size() + " got " + items.size() + " results");
+        if (items.size() != actions.size())
+            throw new IOException("a bulk of " + actions.size() + " got " + items.size() + " results");
         String lastReason = "";
         for (int i = 0; i < actions.size(); i++) {
             JsonNode item = items.get(i).elements().next();
@@ -97,7 +106,10 @@ record BulkSender(Function<Request, Reply> cluster, String index, Duration patie
             String refusal = item.has("error") ? describe(item.path("error")) : null;
             if (item.at("/error/type").asText().contains("index_")) throw new IOException(refusal);
             if (refusal != null && Reply.mayPass(status)) lastReason = refusal;
-            else results.put(actions.get(i).line(), new Result(status, item.path("_index").asText(), refusal));
+            else
+                results.put(
+                        actions.get(i).line(),
+                        new Result(status, item.path("_index").asText(), refusal));
         }
         return lastReason;
     }

@@ -1,11 +1,12 @@
 package io.sluice.tool.load;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+
 /** Finds the fields whose mapping cuts off a fraction that the input has, as after a first line with a round price. */
 final class Fractions {
     private static final int MAX_PATHS = 10_000;
@@ -15,8 +16,9 @@ final class Fractions {
 
     void note(long line, JsonNode source) {
         Leaves.forEach(source, (path, value) -> {
-            if (value.isFloatingPointNumber() && value.doubleValue() != Math.rint(value.doubleValue()) && firstLines.size() < MAX_PATHS)
-                firstLines.putIfAbsent(path, line);
+            if (value.isFloatingPointNumber()
+                    && value.doubleValue() != Math.rint(value.doubleValue())
+                    && firstLines.size() < MAX_PATHS) firstLines.putIfAbsent(path, line);
         });
     }
 
@@ -27,14 +29,15 @@ final class Fractions {
                 .map(index -> typeOf(path, index.path("mappings")))
                 .filter(WHOLE_TYPES::contains)
                 .findFirst()
-                .ifPresent(type -> warnings.add("line " + line + ": [" + path + "] has a fraction and is mapped as " + type
-                        + ", so searches see only its whole part. Create the index with a mapping to keep it")));
+                .ifPresent(type -> warnings.add("line " + line + ": [" + path + "] has a fraction and is mapped as "
+                        + type + ", so searches see only its whole part. Create the index with a mapping to keep it")));
         return warnings;
     }
 
     private static String typeOf(String path, JsonNode mappings) {
         JsonNode field = mappings;
-        for (String name : path.split("\\.", -1)) field = field.path("properties").path(name);
+        for (String name : path.split("\\.", -1))
+            field = field.path("properties").path(name);
         return field.path("type").asText();
     }
 }

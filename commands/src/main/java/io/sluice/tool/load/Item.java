@@ -1,6 +1,7 @@
 package io.sluice.tool.load;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One line of the input.
  *
@@ -8,7 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param mayRepeat whether another line could have its id with another routing key or the same version
  * @param source on one line
  */
-record Item(long line, String id, @Nullable String routing, @Nullable Long version, boolean mayRepeat, String source) {
+record Item(
+        long line,
+        String id,
+        @Nullable String routing,
+        @Nullable Long version,
+        boolean mayRepeat,
+        String source) {
     /** Below that of every ordinary write and delete, so that such a line yields to all of them. */
     static final long LOWEST_VERSION = 0;
 }

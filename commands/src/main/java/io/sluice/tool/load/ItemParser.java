@@ -1,21 +1,17 @@
 package io.sluice.tool.load;
 
-import java.util.Objects;
-import io.sluice.json.RawJson;
 import static io.sluice.option.Arguments.require;
 
 import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
+import io.sluice.json.RawJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +20,21 @@ import picocli.CommandLine.Option;
 /** Turns a line into an item. It is also the options that say how. */
 final class ItemParser {
     private static final String ID = "_id";
-private static final String ROUTING = "_routing";
-private static final String SOURCE = "_source";
-private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "update", "delete");
+    private static final String ROUTING = "_routing";
+    private static final String SOURCE = "_source";
+    private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "update", "delete");
 
     @Option(
             names = "--id-field",
             paramLabel = "FIELD",
-            description = "The field with each document's id. Default: an exported hit's _id, or else a new id for each line.")
+            description =
+                    "The field with each document's id. Default: an exported hit's _id, or else a new id for each line.")
     private @Nullable String idField;
 
-    @Option(names = "--routing-field", paramLabel = "FIELD", description = "The field with its routing key. Default: an exported hit's _routing, if it has one.")
+    @Option(
+            names = "--routing-field",
+            paramLabel = "FIELD",
+            description = "The field with its routing key. Default: an exported hit's _routing, if it has one.")
     private @Nullable String routingField;
 
     @Option(
@@ -54,8 +54,9 @@ private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "updat
     @Option(
             names = "--keep-existing",
             negatable = true,
-            description = "Skip a line if anything but such a load has written its id, or deleted it within index.gc_deletes."
-                    + " Default: on for exported hits, unless --version-field or --source-field is given.")
+            description =
+                    "Skip a line if anything but such a load has written its id, or deleted it within index.gc_deletes."
+                            + " Default: on for exported hits, unless --version-field or --source-field is given.")
     private @Nullable Boolean keepExisting;
 
     /** Ids are made here and not by the cluster, so that a bulk can be sent twice without doubling its documents. */
@@ -101,7 +102,9 @@ private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "updat
     }
 
     void checkOptions() {
-        require(versionField == null || !Boolean.TRUE.equals(keepExisting), "give --version-field or --keep-existing, not both");
+        require(
+                versionField == null || !Boolean.TRUE.equals(keepExisting),
+                "give --version-field or --keep-existing, not both");
     }
 
     /** A hit has a routing key only if its document was written with one. */
@@ -122,9 +125,11 @@ private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "updat
 
     /** The field's own text, since a parsed number could come out spelled in another way. */
     private static String written(String line, JsonNode document, String name) throws BadLineException {
-        if (!field(document, name).isObject()) throw new BadLineException("the field [" + name + "] is not a JSON object");
+        if (!field(document, name).isObject())
+            throw new BadLineException("the field [" + name + "] is not a JSON object");
         RawJson value = RawJson.of(line.getBytes(StandardCharsets.UTF_8));
-        for (String step : steps(document, name)) value = Objects.requireNonNull(value.members().get(step));
+        for (String step : steps(document, name))
+            value = Objects.requireNonNull(value.members().get(step));
         return value.toString();
     }
 

@@ -1,12 +1,12 @@
 package io.sluice.tool.load;
 
 import java.io.Closeable;
-import java.util.HashMap;
 import java.io.IOException;
-import java.util.Set;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -17,17 +17,17 @@ final class Lane implements Closeable {
     private static final int MAX_BATCH_CHARS = 2 << 20;
 
     private final LastLines loader;
-private final NewFields newFields;
+    private final NewFields newFields;
     private final int batchSize;
     private final ExecutorService threads;
     private final Map<String, Item> batch = new LinkedHashMap<>();
     private Map<Long, Set<String>> newPaths = new HashMap<>();
-private long batchChars;
+    private long batchChars;
     private Future<?> underWay = CompletableFuture.completedFuture(null);
 
     Lane(BulkSender sender, NewFields newFields, int batchSize, ExecutorService threads) {
         this.loader = new LastLines(sender);
-this.newFields = newFields;
+        this.newFields = newFields;
         this.batchSize = batchSize;
         this.threads = threads;
     }
@@ -38,7 +38,7 @@ this.newFields = newFields;
         if (batch.containsKey(item.id())) flush();
         batch.put(item.id(), item);
         if (!unsettled.isEmpty()) newPaths.put(item.line(), unsettled);
-batchChars += item.id().length() + item.source().length();
+        batchChars += item.id().length() + item.source().length();
         if (batch.size() >= batchSize || batchChars >= MAX_BATCH_CHARS) flush();
     }
 
@@ -47,8 +47,8 @@ batchChars += item.id().length() + item.source().length();
         await();
         List<Item> items = List.copyOf(batch.values());
         Map<Long, Set<String>> paths = newPaths;
-newPaths = new HashMap<>();
-batch.clear();
+        newPaths = new HashMap<>();
+        batch.clear();
         batchChars = 0;
         underWay = threads.submit(() -> {
             for (Item loaded : loader.load(items)) newFields.onLoaded(paths.getOrDefault(loaded.line(), Set.of()));

@@ -1,7 +1,8 @@
 package io.sluice.tool.load;
 
-import java.util.function.BiConsumer;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.BiConsumer;
+
 /** Visits a document's values by their dotted paths, as a mapping names them. */
 final class Leaves {
     private Leaves() {}

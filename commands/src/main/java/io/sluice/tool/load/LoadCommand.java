@@ -1,9 +1,8 @@
 package io.sluice.tool.load;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
 import static io.sluice.option.Arguments.require;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.client.NodeOptions;
 import io.sluice.tool.Connection;
 import io.sluice.tool.Progress;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -61,8 +61,8 @@ public final class LoadCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions servers;
 
-private final NewFields newFields = new NewFields();
-private final Fractions fractions = new Fractions();
+    private final NewFields newFields = new NewFields();
+    private final Fractions fractions = new Fractions();
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -70,16 +70,13 @@ private final Fractions fractions = new Fractions();
                 batchSize >= 1 && parallel >= 1 && parallel <= 256 && rate >= 0,
                 "--batch must be at least 1, --parallel from 1 to 256, and --rate at least 0");
         parser.checkOptions();
-Progress progress = new Progress();
+        Progress progress = new Progress();
         Tally tally = new Tally(progress);
         try (FileInputStream in =
                         file.equals("-") ? new FileInputStream(FileDescriptor.in) : new FileInputStream(file);
                 Connection connection = Connection.open(servers)) {
             try (progress) {
-                load(
-                        in,
-                        new BulkSender(connection.client()::call, index,  patience, tally),
-                        progress);
+                load(in, new BulkSender(connection.client()::call, index, patience, tally), progress);
             } finally {
                 System.out.println(tally.summary());
             }
@@ -87,7 +84,9 @@ Progress progress = new Progress();
             if (tally.isEmpty()) throw new IOException("the input has no documents");
             if (tally.loaded.sum() + tally.moved.sum() > 0) {
                 connection.call("POST", "/" + Connection.segment(index) + "/_refresh");
-                fractions.warnings(connection.call("GET", "/" + Connection.segment(index) + "/_mapping")).forEach(progress::report);
+                fractions
+                        .warnings(connection.call("GET", "/" + Connection.segment(index) + "/_mapping"))
+                        .forEach(progress::report);
             }
         }
         return tally.rejected() == 0 ? 0 : SOME_REJECTED;

@@ -1,10 +1,11 @@
 package io.sluice.tool.load;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * Keeps lines that are loaded side by side from giving a field another type than loading them in order would. A field is
  * <em>settled</em> once a line with it is loaded. Until then, lines may race only while their values for it are of one kind,
@@ -46,7 +47,9 @@ final class NewFields {
     /** Whether every earlier line must be done before one with these is sent. */
     boolean mustWait(Map<String, String> kinds) {
         return racing.size() > MAX_PATHS
-                || kinds.entrySet().stream().anyMatch(kind -> !racing.getOrDefault(kind.getKey(), kind.getValue()).equals(kind.getValue()));
+                || kinds.entrySet().stream()
+                        .anyMatch(kind -> !racing.getOrDefault(kind.getKey(), kind.getValue())
+                                .equals(kind.getValue()));
     }
 
     void onAllDone() {

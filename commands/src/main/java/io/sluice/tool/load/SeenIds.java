@@ -1,21 +1,21 @@
 package io.sluice.tool.load;
 
-import java.io.DataInputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.io.Closeable;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import org.jspecify.annotations.Nullable;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.StandardOpenOption;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The routing key and version of the last line for each id. An input can have more ids than the heap holds, so they are in a
@@ -55,7 +55,8 @@ final class SeenIds implements Closeable {
         try (Table full = table) {
             table = new Table(full.slots * 2);
             for (long slot = 0; slot < full.slots; slot++) {
-                if (full.get(slot, 0) != 0) table.put(full.get(slot, 0), full.get(slot, 1), full.get(slot, 2), full.get(slot, 3));
+                if (full.get(slot, 0) != 0)
+                    table.put(full.get(slot, 0), full.get(slot, 1), full.get(slot, 2), full.get(slot, 3));
             }
         }
     }
@@ -69,7 +70,10 @@ final class SeenIds implements Closeable {
         long place = routings.position();
         byte[] text = routing.getBytes(StandardCharsets.UTF_8);
         Channels.newOutputStream(routings)
-                .write(ByteBuffer.allocate(Integer.BYTES + text.length).putInt(text.length).put(text).array());
+                .write(ByteBuffer.allocate(Integer.BYTES + text.length)
+                        .putInt(text.length)
+                        .put(text)
+                        .array());
         return place;
     }
 
@@ -82,8 +86,11 @@ final class SeenIds implements Closeable {
     }
 
     private static FileChannel temporaryFile() throws IOException {
-        return FileChannel.open(Files.createTempFile("sluice-load", null),
-                StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+        return FileChannel.open(
+                Files.createTempFile("sluice-load", null),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
     }
 
     @Override
@@ -111,7 +118,8 @@ final class SeenIds implements Closeable {
 
         long find(long first, long second) {
             long slot = second & (slots - 1);
-            while (get(slot, 0) != 0 && (get(slot, 0) != first || get(slot, 1) != second)) slot = (slot + 1) & (slots - 1);
+            while (get(slot, 0) != 0 && (get(slot, 0) != first || get(slot, 1) != second))
+                slot = (slot + 1) & (slots - 1);
             return slot;
         }
 
@@ -123,7 +131,8 @@ final class SeenIds implements Closeable {
         boolean put(long... parts) {
             long slot = find(parts[0], parts[1]);
             boolean added = get(slot, 0) == 0;
-            MemorySegment.copy(parts, 0, longs, ValueLayout.JAVA_LONG, slot * LONGS_PER_SLOT * Long.BYTES, parts.length);
+            MemorySegment.copy(
+                    parts, 0, longs, ValueLayout.JAVA_LONG, slot * LONGS_PER_SLOT * Long.BYTES, parts.length);
             return added;
         }
 

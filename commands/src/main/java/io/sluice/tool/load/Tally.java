@@ -9,7 +9,7 @@ final class Tally {
     final LongAdder loaded = new LongAdder();
     final LongAdder skipped = new LongAdder();
     final LongAdder moved = new LongAdder();
-final LongAdder retried = new LongAdder();
+    final LongAdder retried = new LongAdder();
     private final LongAdder rejected = new LongAdder();
     private final long startNanos = System.nanoTime();
     private final Progress progress;
@@ -34,7 +34,8 @@ final LongAdder retried = new LongAdder();
     String summary() {
         long perSecond = Math.round(loaded.sum() * 1e9 / (System.nanoTime() - startNanos));
         return Text.count(loaded.sum()) + " loaded, " + Text.count(rejected()) + " rejected"
-                + mention(skipped, "skipped as not newer") + mention(moved, "deleted under an earlier routing key") + mention(retried, "retries") + " (" + Text.count(perSecond)
+                + mention(skipped, "skipped as not newer") + mention(moved, "deleted under an earlier routing key")
+                + mention(retried, "retries") + " (" + Text.count(perSecond)
                 + " a second)";
     }
 

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class BulkSenderTest {
     private static final String BUSY = "{\"index\":{\"status\":429,\"error\":{\"reason\":\"busy\"}}}";
     private static final String DONE = "{\"index\":{\"status\":201}}";
-    private static final List<BulkSender.Action> ITEMS = List.of(new BulkSender.Action(1, "a"), new BulkSender.Action(2, "b"), new BulkSender.Action(3, "c"));
+    private static final List<BulkSender.Action> ITEMS =
+            List.of(new BulkSender.Action(1, "a"), new BulkSender.Action(2, "b"), new BulkSender.Action(3, "c"));
 
     private final Tally tally = new Tally(new Progress());
     private final List<String> sent = new ArrayList<>();

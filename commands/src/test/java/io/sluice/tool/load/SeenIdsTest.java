@@ -1,8 +1,10 @@
 package io.sluice.tool.load;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class SeenIdsTest {
     @Test
     void keepsTheLastOfEachIdAsItGrows() throws IOException {
@@ -12,7 +14,8 @@ class SeenIdsTest {
                 assertThat(seen.get(id)).isEqualTo(i < 20_000 ? null : nth(i - 20_000));
                 seen.put(id, nth(i));
             }
-            for (int i = 10_000; i < 30_000; i++) assertThat(seen.get("é" + i % 20_000)).isEqualTo(nth(i));
+            for (int i = 10_000; i < 30_000; i++)
+                assertThat(seen.get("é" + i % 20_000)).isEqualTo(nth(i));
         }
     }
 

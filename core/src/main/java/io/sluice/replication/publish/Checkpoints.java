@@ -42,6 +42,9 @@ final class Checkpoints {
     private final NodeContext node;
     private final ShardId shard;
     private final long term;
+    /** Numbers run on from one term to the next, so that the difference of two is how far a copy is behind. */
+    private final long baseNumber;
+
     private final ShardStorage storage;
     private final FilePlaces places = new FilePlaces();
     private final Retention retention;
@@ -64,6 +67,7 @@ final class Checkpoints {
         this.node = node;
         this.shard = shard;
         this.term = term;
+        this.baseNumber = base == null ? 0 : base.id().number();
         this.storage = storage;
         this.retention = new Retention(term, node.cleanupGraceMillis());
         this.objects = new ShardObjects(node, shard, term, retention, wanted);
@@ -110,7 +114,7 @@ final class Checkpoints {
         places.add(bundle.addFiles(storage, places.unplaced(snapshot.files())), node.now());
         forgetPlacesBeyond(snapshot);
         CheckpointId id = new CheckpointId(
-                term, published == null ? 1 : published.pointer().id().number() + 1);
+                term, (published == null ? baseNumber : published.pointer().id().number()) + 1);
         Manifest manifest = new Manifest(
                 shard,
                 id,

@@ -8,7 +8,7 @@ public final class SegmentFiles {
     public static final String INFO = ".si";
     private static final String ENTRIES = ".cfe";
     private static final String BITMAP = ".del";
-private static final String MARKERS = ".gone";
+    private static final String MARKERS = ".gone";
 
     private SegmentFiles() {}
 
@@ -41,6 +41,10 @@ private static final String MARKERS = ".gone";
     }
 
     public static boolean isShipped(String name) {
-        return name.endsWith(DATA) || name.endsWith(ENTRIES) || name.endsWith(INFO) || name.endsWith(BITMAP) || holdsMarkers(name);
+        return name.endsWith(DATA)
+                || name.endsWith(ENTRIES)
+                || name.endsWith(INFO)
+                || name.endsWith(BITMAP)
+                || holdsMarkers(name);
     }
 }

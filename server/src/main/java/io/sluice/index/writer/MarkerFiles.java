@@ -1,20 +1,20 @@
 package io.sluice.index.writer;
 
-import java.util.ArrayList;
-import org.apache.lucene.store.IOContext;
-import java.io.IOException;
-import org.apache.lucene.util.IOSupplier;
-import org.apache.lucene.util.IOUtils;
+import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.IndexFile;
-import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.store.IndexOutput;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import io.sluice.index.folder.SegmentFiles;
 import java.util.TreeMap;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
 
 /**
  * A writer's files of delete markers. They travel with its checkpoints as segments do, and only a primary reads them. What they

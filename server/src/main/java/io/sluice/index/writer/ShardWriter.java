@@ -42,7 +42,7 @@ public final class ShardWriter implements Closeable {
     private final WriterDirectory directory;
     private final ShardMerges merges;
     private final DeleteTracker deletes;
-private final MarkerFiles markerFiles;
+    private final MarkerFiles markerFiles;
     private final IndexWriter writer;
     private final AtomicBoolean ended = new AtomicBoolean();
     private final Object reportLock = new Object();
@@ -73,7 +73,7 @@ private final MarkerFiles markerFiles;
         this.merges = new ShardMerges(home, link, this::fail);
         this.deletes = new DeleteTracker(directory, term, base.segments());
         this.markerFiles = new MarkerFiles(directory, term);
-IndexWriter opened = null;
+        IndexWriter opened = null;
         try {
             Promotion.commit(term, base.segments(), directory);
             opened = new Writer(configure(analyzer));
@@ -257,10 +257,10 @@ IndexWriter opened = null;
     }
 
     public MarkerFiles markerFiles() {
-return markerFiles;
-}
+        return markerFiles;
+    }
 
-public MergeStats mergeStats() {
+    public MergeStats mergeStats() {
         return merges.stats();
     }
 

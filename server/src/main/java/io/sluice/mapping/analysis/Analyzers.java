@@ -57,6 +57,10 @@ public final class Analyzers {
         return BUILT_IN.computeIfAbsent(type, _ -> BuiltInAnalyzers.create(type, options(Json.object(), type)));
     }
 
+    public static boolean stripsHtml(Analyzer analyzer) {
+        return analyzer instanceof Chain.Built custom && custom.stripsHtml();
+    }
+
     public String nameIfDefined(String name, String fallback) {
         return analyzers.containsKey(name) ? name : fallback;
     }
@@ -89,7 +93,8 @@ public final class Analyzers {
         Chain chain = new Chain(
                 steps.stream().map(CharFilters.Step::wrap).toList(),
                 tokenizer == null ? KeywordTokenizer::new : tokenizer(tokenizer),
-                List.of());
+                List.of(),
+                steps.stream().anyMatch(CharFilters.Step::stripsHtml));
         for (JsonNode reference : filters) {
             Chain.Filter filter = filter(reference, chain);
             if (tokenizer == null && filter.kind() != Chain.Kind.NORMALIZING) {

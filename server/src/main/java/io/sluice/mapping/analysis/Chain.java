@@ -11,8 +11,12 @@ import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.WhitespaceTokenizer;
 
 /** The steps of a custom analyzer or normalizer. */
-record Chain(List<UnaryOperator<Reader>> charFilters, Supplier<Tokenizer> tokenizer, List<Filter> filters) {
-    static final Chain WHITESPACE = new Chain(List.of(), WhitespaceTokenizer::new, List.of());
+record Chain(
+        List<UnaryOperator<Reader>> charFilters,
+        Supplier<Tokenizer> tokenizer,
+        List<Filter> filters,
+        boolean stripsHtml) {
+    static final Chain WHITESPACE = new Chain(List.of(), WhitespaceTokenizer::new, List.of(), false);
 
     enum Kind {
         /** Works on characters, so it also applies to the part of a word in a prefix, wildcard or fuzzy query. */
@@ -28,7 +32,8 @@ record Chain(List<UnaryOperator<Reader>> charFilters, Supplier<Tokenizer> tokeni
         return new Chain(
                 charFilters,
                 tokenizer,
-                Stream.concat(filters.stream(), Stream.of(filter)).toList());
+                Stream.concat(filters.stream(), Stream.of(filter)).toList(),
+                stripsHtml);
     }
 
     Chain withoutSynonyms() {
@@ -37,37 +42,44 @@ record Chain(List<UnaryOperator<Reader>> charFilters, Supplier<Tokenizer> tokeni
                 tokenizer,
                 filters.stream()
                         .filter(filter -> filter.kind() != Kind.SYNONYMS)
-                        .toList());
+                        .toList(),
+                stripsHtml);
     }
 
     Analyzer toAnalyzer() {
-        return new Analyzer() {
-            @Override
-            protected Reader initReader(String field, Reader text) {
-                Reader reader = text;
-                for (UnaryOperator<Reader> charFilter : charFilters) reader = charFilter.apply(reader);
-                return reader;
-            }
+        return new Built();
+    }
 
-            @Override
-            protected Reader initReaderForNormalization(String field, Reader text) {
-                return initReader(field, text);
-            }
+    final class Built extends Analyzer {
+        boolean stripsHtml() {
+            return stripsHtml;
+        }
 
-            @Override
-            protected TokenStreamComponents createComponents(String field) {
-                Tokenizer source = tokenizer.get();
-                TokenStream stream = source;
-                for (Filter filter : filters) stream = filter.wrap().apply(stream);
-                return new TokenStreamComponents(source, stream);
-            }
+        @Override
+        protected Reader initReader(String field, Reader text) {
+            Reader reader = text;
+            for (UnaryOperator<Reader> charFilter : charFilters) reader = charFilter.apply(reader);
+            return reader;
+        }
 
-            @Override
-            protected TokenStream normalize(String field, TokenStream source) {
-                TokenStream stream = source;
-                for (Filter filter : filters) stream = filter.normalize().apply(stream);
-                return stream;
-            }
-        };
+        @Override
+        protected Reader initReaderForNormalization(String field, Reader text) {
+            return initReader(field, text);
+        }
+
+        @Override
+        protected TokenStreamComponents createComponents(String field) {
+            Tokenizer source = tokenizer.get();
+            TokenStream stream = source;
+            for (Filter filter : filters) stream = filter.wrap().apply(stream);
+            return new TokenStreamComponents(source, stream);
+        }
+
+        @Override
+        protected TokenStream normalize(String field, TokenStream source) {
+            TokenStream stream = source;
+            for (Filter filter : filters) stream = filter.normalize().apply(stream);
+            return stream;
+        }
     }
 }

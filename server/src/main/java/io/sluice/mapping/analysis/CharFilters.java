@@ -18,7 +18,7 @@ final class CharFilters {
     private static final int MAX_RULE_LENGTH = 256;
 
     /** A step, and how many times longer it can make a text. */
-    record Step(UnaryOperator<Reader> wrap, double growth) {}
+    record Step(UnaryOperator<Reader> wrap, double growth, boolean stripsHtml) {}
 
     private CharFilters() {}
 
@@ -27,7 +27,7 @@ final class CharFilters {
         return switch (type) {
             case "html_strip" -> {
                 Set<String> kept = Set.copyOf(options.texts("escaped_tags"));
-                yield new Step(reader -> new HTMLStripCharFilter(reader, kept), 1);
+                yield new Step(reader -> new HTMLStripCharFilter(reader, kept), 1, true);
             }
             case "mapping" -> mapping(options);
             default -> throw options.error("has the unsupported type [" + type + "]");
@@ -50,7 +50,7 @@ final class CharFilters {
             growth = Math.max(growth, (double) to.length() / from.length());
         }
         NormalizeCharMap rules = map.build();
-        return new Step(reader -> new MappingCharFilter(rules, reader), growth);
+        return new Step(reader -> new MappingCharFilter(rules, reader), growth, false);
     }
 
     private static String unescape(String text) {

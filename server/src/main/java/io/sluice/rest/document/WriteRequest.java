@@ -187,6 +187,14 @@ final class WriteRequest extends DocumentRequest {
     @Nullable
     SluiceException error() {
         return switch (Objects.requireNonNull(outcome)) {
+            case Outcome.Written written
+            when written.source() == null && action instanceof Operation.Update update && update.returnSource() ->
+                new SluiceException(
+                        503,
+                        "unavailable_shards_exception",
+                        "the update of [" + id
+                                + "] was saved, but the source that it made cannot be shown: the node had to"
+                                + " retry, and the document has changed again since");
             case Outcome.Written _, Outcome.Found _ -> null;
             case Outcome.Missing _ ->
                 new SluiceException(404, "document_missing_exception", "[" + id + "]: document missing");

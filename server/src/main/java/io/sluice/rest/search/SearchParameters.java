@@ -1,9 +1,9 @@
 package io.sluice.rest.search;
 
 import io.sluice.error.SluiceException;
+import io.sluice.json.TimeValues;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.RestRequest;
-import io.sluice.json.TimeValues;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.view.FixedViews;

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.Passage;
@@ -22,10 +24,12 @@ final class Fragments {
     static final char BETWEEN_VALUES = '\0';
 
     private static final PassageScorer SCORER = new PassageScorer();
+    private static final Pattern TAG = Pattern.compile("<[/!?]?[a-zA-Z-][^<>]*+>");
 
     private final String text;
     private final Highlight options;
     private final boolean whole;
+    private final boolean html;
     private final BreakIterator sentences = BreakIterator.getSentenceInstance(Locale.ROOT);
     private final BreakIterator words = BreakIterator.getWordInstance(Locale.ROOT);
     private final List<Passage> fragments = new ArrayList<>();
@@ -33,11 +37,12 @@ final class Fragments {
     /** Where the sentences of the last fragment end. */
     private int sentencesEnd;
 
-    /** With {@code whole}, values are not cut. */
-    Fragments(String text, Highlight options, boolean whole) {
+    /** With {@code whole}, values are not cut. With {@code html}, the text's own tags are no part of any word. */
+    Fragments(String text, Highlight options, boolean whole, boolean html) {
         this.text = text;
         this.options = options;
         this.whole = whole;
+        this.html = html;
     }
 
     /** Each passage is a value with its matches. */
@@ -117,15 +122,31 @@ final class Fragments {
             int end = Math.max(start, fragment.getMatchEnds()[next++]);
             while (next < fragment.getNumMatches() && fragment.getMatchStarts()[next] < end)
                 end = Math.max(end, fragment.getMatchEnds()[next++]);
-            out.append(encoded(text.substring(done, start)))
-                    .append(options.preTag())
-                    .append(encoded(text.substring(start, end)))
-                    .append(options.postTag());
+            mark(start, end, out.append(encoded(text.substring(done, start))));
             done = end;
         }
         return out.append(encoded(text.substring(done, fragment.getEndOffset())))
                 .toString()
                 .trim();
+    }
+
+    /** A word's offsets can take in the tags after it or within it, and a mark around those would not nest. */
+    private void mark(int start, int end, StringBuilder out) {
+        int from = start;
+        if (html) {
+            for (Matcher tag = TAG.matcher(text).region(start, end); tag.find(); from = tag.end()) {
+                markWords(from, tag.start(), out);
+                out.append(encoded(tag.group()));
+            }
+        }
+        markWords(from, end, out);
+    }
+
+    private void markWords(int start, int end, StringBuilder out) {
+        if (start < end)
+            out.append(options.preTag())
+                    .append(encoded(text.substring(start, end)))
+                    .append(options.postTag());
     }
 
     private String encoded(String plain) {

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedTerms;
+import io.sluice.mapping.field.MappedText;
 import io.sluice.query.WantedText;
 import io.sluice.search.request.Highlight;
 import io.sluice.source.SourcePaths;
@@ -68,7 +70,7 @@ public final class Highlighter {
         long markedLength = 0;
         for (Target target : targets.values()) {
             check.run();
-            List<String> values = SourcePaths.values(tree, schema.sourcePath(target.field())).stream()
+            List<String> values = SourcePaths.values(tree, schema.sourcePaths(target.field()))
                     .filter(value ->
                             !(target.field() instanceof MappedKeyword keyword && keyword.isTooLong(value.asText())))
                     .map(JsonNode::asText)
@@ -88,9 +90,10 @@ public final class Highlighter {
             if (markedLength > MAX_MARKED_LENGTH)
                 throw SluiceException.illegalArgument("a hit has too many matches to highlight, in ["
                         + target.field().name() + "]");
+            boolean html = target.field() instanceof MappedText words && Analyzers.stripsHtml(words.analyzer());
             boolean whole =
                     target.field().type().equals("keyword") || target.options().fragments() == 0;
-            for (String fragment : new Fragments(text, target.options(), whole).of(matches))
+            for (String fragment : new Fragments(text, target.options(), whole, html).of(matches))
                 all.withArrayProperty(target.field().name()).add(fragment);
         }
         return all;

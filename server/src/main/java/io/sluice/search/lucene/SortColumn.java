@@ -6,6 +6,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedAddress;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.search.request.SortKey;
+import io.sluice.search.syntax.Scalars;
 import io.sluice.search.syntax.StandIns;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -35,8 +36,10 @@ record SortColumn(
     static SortColumn of(SortKey key, Schema schema, LongSupplier nowMillis) {
         return switch (key.field()) {
             case SortKey.SCORE ->
-                new SortColumn(new SortField(null, SortField.Type.SCORE, !key.descending()), score -> score, value ->
-                        (float) number(value));
+                new SortColumn(
+                        new SortField(null, SortField.Type.SCORE, !key.descending()),
+                        score -> Scalars.finiteScore((Float) score),
+                        value -> (float) number(value));
             case SortKey.DOC, SortKey.SHARD_DOC ->
                 new SortColumn(
                         new SortField(null, SortField.Type.DOC, key.descending()),

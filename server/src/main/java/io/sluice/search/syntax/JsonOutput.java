@@ -30,7 +30,7 @@ public final class JsonOutput {
     /** NaN means no score, and is written as null. */
     public void score(String name, float score) throws IOException {
         if (Float.isNaN(score)) json.writeNullField(name);
-        else json.writeNumberField(name, score);
+        else json.writeNumberField(name, Scalars.finiteScore(score));
     }
 
     public byte[] finish() throws IOException {

@@ -60,6 +60,13 @@ public final class Scalars {
         return whole.signum() > 0 && whole.bitLength() == Long.SIZE ? whole : nearest;
     }
 
+    /** Scores that overflow are all equal, so the order of their hits would mean nothing. */
+    public static float finiteScore(float score) {
+        if (!Float.isInfinite(score)) return score;
+        throw SluiceException.illegalArgument(
+                "a score is over " + Float.MAX_VALUE + ". Use smaller boosts and weights");
+    }
+
     public static SluiceException mixedTypes() {
         return SluiceException.illegalArgument(
                 "cannot sort or group by a field that is a keyword in one index and a number in another");

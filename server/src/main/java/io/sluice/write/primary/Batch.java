@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -112,7 +111,7 @@ final class Batch {
                         case Decision.Answer answer -> answer.outcome();
                         case Decision.NeedsMapping _ ->
                             refused("the mapping changed while the write was being applied");
-                        
+
                         case Decision.Write write -> store(operation, write, term);
                     };
             if (outcome.isRefusal()) refusal = outcome;
@@ -142,7 +141,7 @@ final class Batch {
         if (withSource && loadedBytes > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
         Document current = latest.get(operation.id());
         if (current == null) current = documents.find(operation.id(), withSource);
-if (current == null) current = ledger.markers().find(operation.id());
+        if (current == null) current = ledger.markers().find(operation.id());
         if (withSource && current != null) loadedBytes += current.sourceBytes();
         return decide(operation, current);
     }

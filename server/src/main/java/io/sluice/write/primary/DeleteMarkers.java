@@ -1,17 +1,18 @@
 package io.sluice.write.primary;
 
-import java.util.ArrayList;
 import io.sluice.binary.Decoder;
-import io.sluice.write.Document;
 import io.sluice.binary.Encoder;
+import io.sluice.index.writer.MarkerFiles;
+import io.sluice.write.Document;
+import io.sluice.write.Revision;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.sluice.index.writer.MarkerFiles;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.sluice.write.Revision;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The last revision of each recently deleted document, so that a late write with an older external version cannot revive it.
  * The newest few ride in the writer state, and the rest lie in files of the checkpoint, so there may be any number. A marker
@@ -59,8 +60,11 @@ final class DeleteMarkers {
     @Nullable
     Document find(String id) throws IOException {
         Marker marker = recent.get(id);
-        for (int i = tables.size() - 1; marker == null && i >= 0; i--) marker = tables.get(i).find(id);
-        return marker == null || marker.madeMillis() < keptFromMillis ? null : new Document(id, marker.revision(), null, null);
+        for (int i = tables.size() - 1; marker == null && i >= 0; i--)
+            marker = tables.get(i).find(id);
+        return marker == null || marker.madeMillis() < keptFromMillis
+                ? null
+                : new Document(id, marker.revision(), null, null);
     }
 
     /** Takes note of a write: a delete leaves a marker. */

@@ -1,11 +1,11 @@
 package io.sluice.write.primary;
 
-import java.io.IOException;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.Document;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * log records and by expiry, so replay rebuilds it. Not thread-safe.
  */
 final class Ledger {
-    
 
     private final DeleteMarkers markers;
     private final Receipts receipts = new Receipts();
@@ -23,7 +22,7 @@ final class Ledger {
 
     Ledger(@Nullable Snapshot base, long nowMillis) {
         markers = new DeleteMarkers(nowMillis);
-if (base == null) return;
+        if (base == null) return;
         maxSeqNo = base.maxSeqNo();
         mappingVersion = base.mappingVersion();
         Decoder in = new Decoder(base.writerState());

@@ -1,9 +1,10 @@
 package io.sluice.write.primary;
 
-import java.util.Comparator;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.write.Revision;
+import java.util.Comparator;
+
 /**
  * A deleted document's last revision.
  *

@@ -1,22 +1,20 @@
 package io.sluice.write.primary;
 
 import io.sluice.binary.Formats;
-import java.util.Comparator;
-import io.sluice.binary.Decoder;
 import java.io.IOException;
-import org.apache.lucene.store.IndexOutput;
-import java.util.stream.IntStream;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
-import java.io.UncheckedIOException;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.RandomAccessInput;
+import org.jspecify.annotations.Nullable;
 
 /** One immutable file of markers, searched where it lies. It takes no heap. */
 final class MarkerTable {
-    
 
     private final RandomAccessInput file;
     private final int count;

@@ -1,8 +1,7 @@
 package io.sluice.write.primary;
 
-import java.util.Set;
 import java.io.IOException;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,15 +16,15 @@ final class PrimaryMemory {
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryMemory.class);
 
     private final long unflushedLimit;
-    
+
     private final Set<ShardDocuments> shards = ConcurrentHashMap.newKeySet();
 
     PrimaryMemory(long heapBytes) {
         unflushedLimit = heapBytes / 8;
-        
     }
 
-    void add(ShardDocuments documents) { shards.add(documents);
+    void add(ShardDocuments documents) {
+        shards.add(documents);
     }
 
     void remove(ShardDocuments documents) {

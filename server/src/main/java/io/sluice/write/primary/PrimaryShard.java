@@ -1,8 +1,7 @@
 package io.sluice.write.primary;
 
-import org.apache.lucene.util.IOUtils;
-import io.sluice.catalog.IndexMetadata;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,10 +207,13 @@ final class PrimaryShard implements Primary {
     }
 
     void expire() {
-        IndexMetadata index = host.mappings().catalog().current().byUuid(host.mappings().indexUuid());
+        IndexMetadata index =
+                host.mappings().catalog().current().byUuid(host.mappings().indexUuid());
         lock.lock();
         try {
-            if (index != null && isActive() && ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
+            if (index != null
+                    && isActive()
+                    && ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
         } catch (IOException e) {
             writer.fail(e);
         } finally {
@@ -285,7 +288,9 @@ final class PrimaryShard implements Primary {
             long lastSeqNo = ledger.maxSeqNo();
             long mappingVersion = ledger.mappingVersion();
             ShardWriter.Capture files = writer.markerFiles().alongWith(() -> documents.capture(this::unlockIfHeld));
-            return new Capture( new Snapshot(files.files(), files.readerState(), writerState, lastSeqNo, mappingVersion), files.release());
+            return new Capture(
+                    new Snapshot(files.files(), files.readerState(), writerState, lastSeqNo, mappingVersion),
+                    files.release());
         } finally {
             unlockIfHeld();
         }

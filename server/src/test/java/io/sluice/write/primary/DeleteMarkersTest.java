@@ -1,26 +1,26 @@
 package io.sluice.write.primary;
 
-import io.sluice.write.Operation;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Random;
-import io.sluice.index.folder.SegmentFiles;
-import io.sluice.shard.Snapshot;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.sluice.write.Operations.delete;
 import static io.sluice.write.Operations.external;
 import static io.sluice.write.Operations.index;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.index.folder.SegmentFiles;
+import io.sluice.shard.Snapshot;
+import io.sluice.write.Operation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DeleteMarkersTest {
     private static final long HOUR = 3_600_000;
@@ -41,10 +41,12 @@ class DeleteMarkersTest {
     @Test
     void anyNumberOfThemLastTheirTimeThroughFailoversAndThenLeaveNothing() throws IOException {
         int count = 300_000;
-        assertThat(each(count / 2, i -> delete("item-" + i, external(9)))).allMatch(result -> result.startsWith("NOT_FOUND"));
+        assertThat(each(count / 2, i -> delete("item-" + i, external(9))))
+                .allMatch(result -> result.startsWith("NOT_FOUND"));
         rig.publish();
         rig.pass(HOUR);
-        assertThat(each(count / 2, i -> delete("item-" + (count / 2 + i), external(9)))).allMatch(result -> result.startsWith("NOT_FOUND"));
+        assertThat(each(count / 2, i -> delete("item-" + (count / 2 + i), external(9))))
+                .allMatch(result -> result.startsWith("NOT_FOUND"));
         rig.failOver();
         rig.pass(HOUR - 1);
         rig.publish();
@@ -81,13 +83,16 @@ class DeleteMarkersTest {
             List<Operation> batch = new ArrayList<>();
             List<Boolean> newer = new ArrayList<>();
             for (int i = 0; i < 1_000; i++) {
-                String id = Integer.toBinaryString(random.nextInt(4_096)).replace("0", "Aa").replace("1", "BB");
+                String id = Integer.toBinaryString(random.nextInt(4_096))
+                        .replace("0", "Aa")
+                        .replace("1", "BB");
                 int version = round + random.nextInt(20);
                 newer.add(version > versions.getOrDefault(id, -1));
                 versions.merge(id, version, Math::max);
                 batch.add(random.nextInt(4) == 0 ? index(id, "{}", external(version)) : delete(id, external(version)));
             }
-            assertThat(rig.write(batch.toArray(Operation[]::new)).stream().map(result -> !result.equals("conflict"))).isEqualTo(newer);
+            assertThat(rig.write(batch.toArray(Operation[]::new)).stream().map(result -> !result.equals("conflict")))
+                    .isEqualTo(newer);
             if (round % 3 == 0) rig.publish();
             if (round % 7 == 0) rig.failOver();
         }
@@ -97,7 +102,8 @@ class DeleteMarkersTest {
     private List<String> each(int count, IntFunction<Operation> operation) {
         List<String> results = new ArrayList<>();
         for (int from = 0; from < count; from += 1_000)
-            results.addAll(rig.write(IntStream.range(from, from + 1_000).mapToObj(operation).toArray(Operation[]::new)));
+            results.addAll(rig.write(
+                    IntStream.range(from, from + 1_000).mapToObj(operation).toArray(Operation[]::new)));
         return results;
     }
 }

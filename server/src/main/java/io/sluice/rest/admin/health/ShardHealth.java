@@ -134,7 +134,7 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer) {
         return whole ? Status.GREEN : Status.YELLOW;
     }
 
-    /** Across a change of term the numbers may not be comparable, but the copy is at least one behind. */
+    /** A shard's checkpoints are numbered without gaps, across terms too. */
     public long checkpointsBehind(CopyStatus status) {
         CheckpointId latest = latest();
         return latest.isAfter(status.applied())
@@ -142,8 +142,9 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer) {
                 : 0;
     }
 
-    /** A copy that has the newest checkpoint is not behind, though it may be unable to show that. */
+    /** A copy that refuses cannot show how far behind it is, so it counts as stale since its last proof. */
     public long lagMillis(CopyStatus status) {
+        if (!status.serving()) return Math.max(status.lagMillis(), status.proofAgeMillis());
         return checkpointsBehind(status) == 0 ? 0 : status.worstLagMillis();
     }
 

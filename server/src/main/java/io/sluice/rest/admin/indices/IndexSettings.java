@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
-import io.sluice.mapping.Schema;
 import io.sluice.json.TimeValues;
+import io.sluice.mapping.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,7 +68,8 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
 
     /** An index with these settings and no aliases. */
     IndexMetadata newIndex(String name, String uuid, long createdMillis, ObjectNode mappings) {
-        IndexMetadata index = applyTo( new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, Json.object(), mappings, 0, Json.object()));
+        IndexMetadata index = applyTo(
+                new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, Json.object(), mappings, 0, Json.object()));
         Schema.ofNew(index.settings(), index.mappings());
         return index;
     }
