@@ -76,9 +76,13 @@ final class Ordeal {
         Flood flood = new Flood(rig.history, rig.nodes());
         String primary = flood.open().orElse(null);
         if (primary == null) return "";
-        String rule = Fault.rule(primary, "PUT", "/segments/", "\"bytesPerSecond\": 200000");
+        // What compresses well would get through a slow store.
+        boolean compressible = random.nextInt(3) == 0;
+        String rule = compressible
+                ? Fault.rule(primary, "PUT", "/(packs|segments)/", "\"latencyMs\": 60000")
+                : Fault.rule(primary, "PUT", "/segments/", "\"bytesPerSecond\": 200000");
         String done = fault.withRule(rule, () -> {
-            flood.start(random.nextInt(3) == 0);
+            flood.start(compressible);
             fault.hold(24, 28);
             flood.stop();
             return fault.killed(List.of(primary), _ -> {}, () -> "");
