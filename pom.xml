@@ -31,7 +31,8 @@
     <sim.log>off</sim.log>
     <lucene.version>10.6.0</lucene.version>
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-      --add-modules jdk.incubator.vector --add-exports java.base/jdk.internal.vm=ALL-UNNAMED</test.jvm.options>
+      --add-modules jdk.incubator.vector --add-exports java.base/jdk.internal.vm=ALL-UNNAMED
+      --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvm.options>
     <!-- Records carry byte arrays on purpose, and callbacks on futures are how the code reacts to them. -->
     <errorprone.off>-Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF</errorprone.off>
   </properties>

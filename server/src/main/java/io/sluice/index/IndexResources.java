@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.capacity.LowPriority;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.writer.MergeLanes;
 import java.time.Duration;
@@ -19,7 +20,7 @@ public final class IndexResources implements AutoCloseable {
     private static final int MAX_QUEUED_RELEASES = 4096;
 
     private final Limits limits;
-    private final MergeLanes mergeLanes = new MergeLanes(Runtime.getRuntime().availableProcessors());
+    private final MergeLanes mergeLanes;
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(daemons("file-watch"));
     private final ScheduledExecutorService scrubber = Executors.newSingleThreadScheduledExecutor(daemons("file-scrub"));
     private final ExecutorService releaser = new ThreadPoolExecutor(
@@ -36,7 +37,17 @@ public final class IndexResources implements AutoCloseable {
         this(Limits.standard());
     }
 
+    /** @param mergeThreads starts a thread for each task */
+    public IndexResources(Executor mergeThreads) {
+        this(Limits.standard(), mergeThreads);
+    }
+
     IndexResources(Limits limits) {
+        this(limits, LowPriority.threads("merge-"));
+    }
+
+    private IndexResources(Limits limits, Executor mergeThreads) {
+        this.mergeLanes = new MergeLanes(Runtime.getRuntime().availableProcessors(), mergeThreads);
         this.limits = limits;
         long pause = limits.auditInterval().toMillis();
         watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);

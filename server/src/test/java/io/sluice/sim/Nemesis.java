@@ -5,39 +5,38 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Draws faults. Each run uses its own subset of them, which reaches corners that a mix of all would drown. */
-final class Nemesis {
+final class Nemesis<M extends Machine> {
     private final World world;
-    private final List<SimNode> nodes;
+    private final List<M> nodes;
     private final SimNetwork network;
     private final SimController controller;
-    private final List<Consumer<SimNode>> faults = new ArrayList<>();
+    private final List<Consumer<M>> faults = new ArrayList<>();
 
-    Nemesis(World world, List<SimNode> nodes, SimNetwork network, SimController controller) {
+    /** @param own the faults that only this kind of machine has */
+    Nemesis(World world, List<M> nodes, SimNetwork network, SimController controller, List<Consumer<M>> own) {
         this.world = world;
         this.nodes = nodes;
         this.network = network;
         this.controller = controller;
-        List<Consumer<SimNode>> all = new ArrayList<>(List.of(
+        List<Consumer<M>> all = new ArrayList<>(List.of(
                 this::crash,
-                node -> node.run().fibers.pause(duration(), false),
+                node -> node.fibers().pause(duration(), false),
                 node -> node.storeFaults().cutOffUntil = world.now() + duration(),
                 node -> node.storeFaults().slowUntil = world.now() + duration(),
                 _ -> outage(),
                 node -> network.cut(node.name(), world.pick(nodes).name(), duration()),
                 this::isolate,
-                node -> node.fillDisk(duration()),
                 _ -> controller.goDown(duration()),
                 _ -> controller.forget(),
-                _ -> controller.deleteShard(),
-                SimNode::damageFile,
                 node -> controller.toggleReplica(node.name()),
                 _ -> controller.movePrimaries(anyPrimary(), true, 1),
                 _ -> controller.movePrimaries(anyPrimary(), true, 0.5),
                 _ -> controller.movePrimaries(anyPrimary(), false, 1),
                 _ -> controller.movePrimaries(anyPrimary(), false, 0.5)));
+        all.addAll(own);
         // The promise assumes that one of a machine's two clocks is right.
-        if (world.chance(0.5)) all.add(node -> node.run().fibers.pause(duration(), true));
-        else all.add(node -> node.run().fibers.jumpWallClock(world.random().nextLong(-60_000, 60_000)));
+        if (world.chance(0.5)) all.add(node -> node.fibers().pause(duration(), true));
+        else all.add(node -> node.fibers().jumpWallClock(world.random().nextLong(-60_000, 60_000)));
         while (faults.isEmpty()) all.stream().filter(_ -> world.chance(0.5)).forEach(faults::add);
     }
 
@@ -45,9 +44,9 @@ final class Nemesis {
         List<Double> rates = List.of(0.0, 0.0, 0.01, 0.08);
         double storeRate = world.pick(rates);
         double slowWork = world.pick(rates);
-        for (SimNode node : nodes) {
+        for (M node : nodes) {
             node.storeFaults().rate = storeRate;
-            node.run().fibers.setSlowWorkRate(slowWork);
+            node.fibers().setSlowWorkRate(slowWork);
         }
         network.setFaultRate(world.pick(rates));
         controller.setLossRate(world.pick(List.of(0.0, 0.5)));
@@ -66,18 +65,17 @@ final class Nemesis {
         network.heal();
         controller.setLossRate(0);
         controller.goDown(0);
-        for (SimNode node : nodes) {
+        for (M node : nodes) {
             node.restart();
-            node.fillDisk(0);
-            node.run().fibers.setSlowWorkRate(0);
+            node.fibers().setSlowWorkRate(0);
             node.storeFaults().rate = 0;
             node.storeFaults().cutOffUntil = 0;
             node.storeFaults().slowUntil = 0;
         }
     }
 
-    private void crash(SimNode node) {
-        node.run().fibers.kill();
+    private void crash(M node) {
+        node.fibers().kill();
         world.after(duration(), node::restart);
     }
 
@@ -86,9 +84,9 @@ final class Nemesis {
         nodes.forEach(node -> node.storeFaults().cutOffUntil = until);
     }
 
-    private void isolate(SimNode node) {
+    private void isolate(M node) {
         long millis = duration();
-        for (SimNode other : nodes) {
+        for (M other : nodes) {
             network.cut(node.name(), other.name(), millis);
             network.cut(other.name(), node.name(), millis);
         }
@@ -98,7 +96,7 @@ final class Nemesis {
         return world.pick(List.copyOf(controller.layout().shards().values())).primary();
     }
 
-    private long duration() {
+    long duration() {
         return world.random().nextLong(world.pick(List.of(300L, 4_000L, 25_000L)));
     }
 }

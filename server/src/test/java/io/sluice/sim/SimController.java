@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
@@ -18,7 +19,7 @@ final class SimController {
     private static final long SILENCE_MILLIS = 2_000;
 
     private final World world;
-    private final List<SimNode> nodes;
+    private final List<? extends Machine> nodes;
     private final SortedMap<ShardId, Layout.Assignment> shards = new TreeMap<>();
     private final Map<ShardId, Long> terms = new HashMap<>();
     private final Map<String, Long> heardAt = new HashMap<>();
@@ -27,12 +28,18 @@ final class SimController {
     private double lossRate;
     private long downUntil;
 
-    SimController(World world, List<SimNode> nodes, List<ShardId> shardIds) {
+    SimController(World world, List<? extends Machine> nodes, List<ShardId> shardIds) {
         this.world = world;
         this.nodes = nodes;
-        List<String> names = nodes.stream().map(SimNode::name).toList();
+        place(shardIds);
+    }
+
+    /** Drops the shards that are not among these, and gives new ones to the first nodes. */
+    void place(List<ShardId> shardIds) {
+        shards.keySet().retainAll(shardIds);
+        List<String> names = nodes.stream().map(Machine::name).toList();
         for (ShardId shard : shardIds) {
-            shards.put(
+            shards.putIfAbsent(
                     shard,
                     new Layout.Assignment(
                             names.getFirst(), 0, false, names.subList(1, Math.min(4, names.size())), List.of()));
@@ -58,12 +65,12 @@ final class SimController {
 
     void tick() {
         if (world.now() < downUntil) return;
-        for (SimNode node : nodes) {
-            if (!node.run().fibers.responsive()) continue;
+        for (Machine node : nodes) {
+            if (!node.fibers().responsive()) continue;
             heardAt.put(node.name(), world.now());
-            node.run().replication.primaries().forEach(status -> review(node.name(), status));
+            node.primaries().forEach(status -> review(node.name(), status));
         }
-        for (SimNode node : nodes) {
+        for (Machine node : nodes) {
             if (!alive(node.name())) movePrimaries(node.name(), false, 1);
         }
         SortedMap<String, Layout.Member> members = new TreeMap<>();
@@ -72,11 +79,10 @@ final class SimController {
         if (!members.equals(layout.nodes()) || !shards.equals(layout.shards()))
             layout = new Layout(1, layout.version() + 1, "", members, new TreeMap<>(shards));
         Layout sent = layout;
-        for (SimNode node : nodes) {
-            SimNode.Run run = node.run();
-            if (run.view.layout().version() == sent.version() || world.chance(lossRate)) continue;
-            run.fibers.deliver(
-                    world.random().nextLong(world.chance(lossRate) ? 5_000 : 5), () -> run.view.accept(sent));
+        for (Machine node : nodes) {
+            if (node.view().layout().version() == sent.version() || world.chance(lossRate)) continue;
+            FakeView view = node.view();
+            node.fibers().deliver(world.random().nextLong(world.chance(lossRate) ? 5_000 : 5), () -> view.accept(sent));
         }
     }
 

@@ -4,6 +4,8 @@ import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import jdk.internal.vm.Continuation;
@@ -20,6 +22,7 @@ public final class SimFibers implements Fibers {
     private boolean paused;
     private boolean dead;
     private double slowWorkRate;
+    private Executor workers = Runnable::run;
 
     public SimFibers(World world) {
         this.world = world;
@@ -55,6 +58,11 @@ public final class SimFibers implements Fibers {
 
     void setSlowWorkRate(double rate) {
         slowWorkRate = rate;
+    }
+
+    /** For work that may block. Without it, each piece of work is one step. */
+    void runWorkOn(ThreadFactory threads) {
+        workers = work -> threads.newThread(work).start();
     }
 
     boolean responsive() {
@@ -98,7 +106,7 @@ public final class SimFibers implements Fibers {
                 world.chance(slowWorkRate)
                         ? world.random().nextLong(1_500)
                         : world.random().nextLong(3),
-                work);
+                () -> workers.execute(work));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.sluice.sim;
 
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.FakeView;
+import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
@@ -21,7 +22,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: its disk, and the production replication code of the process that now runs on it. */
-final class SimNode {
+final class SimNode implements Machine {
     /** What a run's nodes are configured with. The sizes are tiny, so that small files take the paths of large ones. */
     record Settings(long refreshMillis, long graceMillis, long packBytes, long partBytes, long logBytes) {}
 
@@ -56,7 +57,8 @@ final class SimNode {
         this.run = new Run();
     }
 
-    String name() {
+    @Override
+    public String name() {
         return name;
     }
 
@@ -64,7 +66,23 @@ final class SimNode {
         return run;
     }
 
-    SimStore.Faults storeFaults() {
+    @Override
+    public SimFibers fibers() {
+        return run.fibers;
+    }
+
+    @Override
+    public FakeView view() {
+        return run.view;
+    }
+
+    @Override
+    public List<NodeStatus.PrimaryStatus> primaries() {
+        return run.replication.primaries();
+    }
+
+    @Override
+    public SimStore.Faults storeFaults() {
         return storeFaults;
     }
 
@@ -93,7 +111,8 @@ final class SimNode {
     }
 
     /** Starts a dead node again on its own disk, an empty one, or the one that it had at its previous restart. */
-    void restart() {
+    @Override
+    public void restart() {
         if (!run.fibers.dead()) return;
         SortedMap<ShardId, ModelStorage.Folder> older = backup;
         backup = new TreeMap<>();

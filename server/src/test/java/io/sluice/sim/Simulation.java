@@ -37,7 +37,7 @@ final class Simulation {
     private final Promises promises;
     private final SimController controller;
     private final Clients clients;
-    private final Nemesis nemesis;
+    private final Nemesis<SimNode> nemesis;
 
     Simulation(long seed) {
         world = new World(seed);
@@ -58,7 +58,16 @@ final class Simulation {
                     world, "node" + i, settings, bucket, network, promises, learnsOfDeletionsLate(seed * 7 + i)));
         controller = new SimController(world, nodes, shards);
         clients = new Clients(world, nodes, promises, world.pick(List.of(0.0, 0.05, 0.3)));
-        nemesis = new Nemesis(world, nodes, network, controller);
+        nemesis = new Nemesis<>(
+                world,
+                nodes,
+                network,
+                controller,
+                List.of(this::fillDisk, _ -> controller.deleteShard(), SimNode::damageFile));
+    }
+
+    private void fillDisk(SimNode node) {
+        node.fillDisk(nemesis.duration());
     }
 
     /** Throws on a violation. Returns a number that a replay of the seed must give again. */
@@ -86,6 +95,7 @@ final class Simulation {
             world.runFor(100);
         }
         nemesis.heal();
+        nodes.forEach(node -> node.fillDisk(0));
     }
 
     private void requireRecovery() {

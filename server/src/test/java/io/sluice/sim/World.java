@@ -23,6 +23,7 @@ public final class World {
     private Runnable afterStep = () -> {};
     private long now;
     private long scheduled;
+    private volatile boolean ended;
 
     public World(long seed) {
         random = new SplittableRandom(seed);
@@ -55,7 +56,7 @@ public final class World {
     }
 
     public void after(long millis, Runnable action) {
-        events.add(new Event(now + millis, random.nextInt(), scheduled++, action));
+        if (!ended) events.add(new Event(now + millis, random.nextInt(), scheduled++, action));
     }
 
     public void every(long millis, Runnable action) {
@@ -63,6 +64,23 @@ public final class World {
             action.run();
             every(millis, action);
         });
+    }
+
+    /** Runs something now, and fails the run from its own loop if that throws, since a future would swallow the error. */
+    void requireNoFailure(Runnable action) {
+        try {
+            action.run();
+        } catch (RuntimeException | AssertionError e) {
+            after(0, () -> {
+                throw e;
+            });
+        }
+    }
+
+    /** Nothing more is scheduled, so any thread may then call {@link #after}. */
+    void end() {
+        ended = true;
+        events.clear();
     }
 
     void afterEachStep(Runnable check) {

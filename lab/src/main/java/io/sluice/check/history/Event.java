@@ -1,6 +1,7 @@
 package io.sluice.check.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.id.CheckpointId;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,15 @@ public sealed interface Event {
      * @param intact whether the source is the {@link Listing} of these stamps
      */
     record Doc(String id, Revision revision, String stamp, String base, String priced, boolean intact) {
+        public static Doc of(String id, Revision revision, JsonNode source) {
+            Listing listing = new Listing(
+                    id,
+                    "" + source.path("stamp").asLong(),
+                    "" + source.path("base").asLong(),
+                    "" + source.path("priced").asLong());
+            return new Doc(id, revision, listing.stamp(), listing.base(), listing.priced(), listing.isIn(source));
+        }
+
         public Listing listing() {
             return new Listing(id, stamp, base, priced);
         }

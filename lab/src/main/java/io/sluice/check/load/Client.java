@@ -142,14 +142,7 @@ final class Client {
     }
 
     static Doc doc(JsonNode hit) {
-        JsonNode source = hit.path("_source");
-        Listing listing = new Listing(
-                hit.path("_id").asText(),
-                "" + source.path("stamp").asLong(),
-                "" + source.path("base").asLong(),
-                "" + source.path("priced").asLong());
-        return new Doc(
-                listing.id(), revision(hit), listing.stamp(), listing.base(), listing.priced(), listing.isIn(source));
+        return Doc.of(hit.path("_id").asText(), revision(hit), hit.path("_source"));
     }
 
     private static Revision revision(JsonNode json) {

@@ -1,6 +1,5 @@
 package io.sluice.index.writer;
 
-import io.sluice.capacity.LowPriority;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -15,13 +14,14 @@ public final class MergeLanes {
     private static final long MEDIUM_BYTES = 512L << 20;
 
     /** Its threads end when idle. It has one for each slot in use and one for each merge that is held. */
-    private final Executor threads = LowPriority.threads("merge-");
+    private final Executor threads;
 
     private final Lane small;
     private final Lane medium;
     private final Lane large;
 
-    public MergeLanes(int cores) {
+    public MergeLanes(int cores, Executor threads) {
+        this.threads = threads;
         this.small = new Lane(Math.clamp(cores / 2, 2, 16));
         this.medium = new Lane(Math.clamp(cores / 4, 1, 4));
         this.large = new Lane(Math.clamp(cores / 8, 1, 2));
