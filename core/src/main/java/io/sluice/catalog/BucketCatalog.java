@@ -1,6 +1,7 @@
 package io.sluice.catalog;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
@@ -20,20 +21,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The catalog in the bucket, changed by conditional writes and cached here with a known age. */
 public final class BucketCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(BucketCatalog.class);
-
     /** Changes are also pushed, so this only bounds how long a node that missed one can stay wrong. */
     private static final long READ_EVERY_MILLIS = 10_000;
 
     private static final long MIN_READ_GAP_MILLIS = 25;
     private static final long PATIENCE_MILLIS = 30_000;
-    private static final int MAX_WAITING_CHANGES = 1_000;
+    private static final int MAX_WAITING_CHANGES = 2_000;
 
     private final Fibers fibers;
     private final Bucket bucket;
@@ -41,9 +40,12 @@ public final class BucketCatalog {
     private final Signal readAsked;
     private volatile Catalog current;
     private volatile Moment provenAt;
+    /** The newest object that this node has read or written. Another node may have told it of a newer catalog. */
+    private Stored<CatalogObject> lastSeen;
+
     private CompletableFuture<Catalog> nextRead = new CompletableFuture<>();
-    private CompletableFuture<Boolean> lastChange = CompletableFuture.completedFuture(true);
-    private int waitingChanges;
+    private ChangeBatch waiting = new ChangeBatch();
+    private boolean storing;
 
     /** Reads the catalog, or creates it in an empty bucket. For fibers only. */
     public BucketCatalog(Fibers fibers, Bucket bucket) {
@@ -51,9 +53,11 @@ public final class BucketCatalog {
         this.bucket = bucket;
         this.readAsked = new Signal(fibers);
         this.provenAt = Moment.now(fibers);
-        this.current = readOrCreate(bucket.requests(Priority.URGENT, () -> true), fibers.random())
-                .value()
-                .catalog();
+        String uuid = new UUID(fibers.random().nextLong(), fibers.random().nextLong()).toString();
+        Catalog empty = new Catalog(uuid, 0, new TreeMap<>(), List.of());
+        Requests requests = bucket.requests(Priority.URGENT, () -> true);
+        this.lastSeen = load(fibers, requests, readOrCreate(requests, empty), empty);
+        this.current = lastSeen.value().catalog();
     }
 
     public Catalog current() {
@@ -62,6 +66,11 @@ public final class BucketCatalog {
 
     public Freshness freshness() {
         return provenAt::ageMillis;
+    }
+
+    /** The bucket's format version. The next {@link #update} raises it to this release's. For fibers only. */
+    public int format() {
+        return lastSeen.value().format();
     }
 
     public void onChange(Consumer<Catalog> listener) {
@@ -93,81 +102,137 @@ public final class BucketCatalog {
         return fibers.await(read);
     }
 
-    /** Applies a change exactly once. This node's changes take turns, so that they do not fight. For fibers only. */
-    public CatalogObject update(UnaryOperator<Catalog> change) {
-        if (waitingChanges >= MAX_WAITING_CHANGES)
+    /** Reads a definition that the catalog has had. For fibers only. */
+    Definition definition(String indexUuid, Definition.Id id) {
+        Definition found = new DefinitionObjects(fibers, patientRequests()).read(indexUuid, id);
+        if (found != null) return found;
+        throw new CorruptDataException(DefinitionObjects.key(indexUuid, id) + " is missing from the bucket");
+    }
+
+    /** Applies a change exactly once. Those that wait on this node are stored together. For fibers only. */
+    public void update(UnaryOperator<Catalog> change) {
+        store(change);
+    }
+
+    /** As {@link #update}. Changes that were stored together get the same delta. */
+    CatalogDelta store(UnaryOperator<Catalog> change) {
+        if (waiting.size() >= MAX_WAITING_CHANGES)
             throw SluiceException.rejected("too many catalog changes are waiting");
-        long deadline = fibers.millis() + PATIENCE_MILLIS;
-        CompletableFuture<Boolean> before = lastChange;
-        CompletableFuture<Boolean> mine = new CompletableFuture<>();
-        lastChange = mine;
-        waitingChanges++;
-        try {
-            fibers.await(before);
-            return apply(change, bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline));
-        } catch (CancellationException _) {
-            throw unavailable("the change to the catalog may or may not have been saved");
-        } finally {
-            waitingChanges--;
-            mine.complete(true);
-        }
+        CompletableFuture<CatalogDelta> outcome = waiting.add(change);
+        if (!storing) fibers.start(this::storeWaiting);
+        storing = true;
+        return fibers.await(outcome);
     }
 
-    /** Takes a catalog that is known to have been stored. For fibers only. */
-    public void accept(Catalog stored) {
-        if (!stored.clusterUuid().equals(current.clusterUuid())) {
-            throw new CorruptDataException("the catalog is of cluster " + stored.clusterUuid() + ", not "
-                    + current.clusterUuid() + "; all nodes must use one bucket");
-        }
-        if (stored.version() <= current.version()) return;
-        current = stored;
-        listeners.forEach(listener -> listener.accept(stored));
+    /** Returns once this node has the change, which is known to have been stored. For fibers only. */
+    void learn(CatalogDelta delta) {
+        requireSameCluster(delta.changed());
+        if (delta.changed().version() <= current.version()) return;
+        if (delta.baseVersion() == current.version()) accept(delta.applyTo(current));
+        else refresh();
     }
 
-    private CatalogObject apply(UnaryOperator<Catalog> change, Requests requests) {
+    private void storeWaiting() {
+        while (waiting.size() > 0) {
+            ChangeBatch batch = waiting;
+            waiting = new ChangeBatch();
+            try {
+                batch.onStored(store(batch, patientRequests()));
+            } catch (CancellationException _) {
+                batch.fail(unavailable("the change to the catalog may or may not have been saved"));
+            } catch (RuntimeException e) {
+                batch.fail(e);
+            }
+        }
+        storing = false;
+    }
+
+    private CatalogDelta store(ChangeBatch batch, Requests requests) {
         long id = fibers.random().nextLong();
+        DefinitionObjects definitions = new DefinitionObjects(fibers, requests);
         Stored<CatalogObject> latest = read(requests);
         while (true) {
             Catalog old = latest.value().catalog();
-            Catalog changed = fibers.call(() -> change.apply(old));
-            if (changed.equals(old)) return latest.value();
-            CatalogObject next = latest.value().next(changed, id);
-            byte[] bytes = next.encode();
-            // A catalog that nodes cannot read back, such as one nested too deeply, would stop the whole cluster.
-            try {
-                CatalogObject.decode(bytes);
-            } catch (CorruptDataException e) {
-                throw SluiceException.illegalArgument("the change cannot be stored: " + e.getMessage());
-            }
-            if (requests.write(Keys.CATALOG, bytes, latest.unchanged()) instanceof Requests.Outcome.Lost lost) {
-                latest = Stored.of(lost.stored(), CatalogObject::decode);
-                next = latest.value();
-            }
-            accept(next.catalog());
-            if (next.recentChanges().contains(id)) return next;
-            if (next.catalog().version() - old.version() > CatalogObject.CHANGES_KEPT)
+            Catalog changed = fibers.call(() -> batch.applyTo(old));
+            if (changed.equals(old) && latest.value().format() == Formats.CURRENT)
+                return CatalogDelta.between(old, old);
+            CatalogObject next = latest.value().next(definitions.upload(changed), id);
+            latest = remember(
+                    switch (requests.write(Keys.CATALOG, fibers.call(next::encode), latest.unchanged())) {
+                        case Requests.Outcome.Won won -> new Stored<>(next, won.etag());
+                        case Requests.Outcome.Lost lost -> load(fibers, requests, lost.stored(), current);
+                    });
+            if (latest.value().recentChanges().contains(id)) return CatalogDelta.between(old, next.catalog());
+            if (latest.value().catalog().version() - old.version() > CatalogObject.CHANGES_KEPT)
                 throw new CancellationException();
         }
     }
 
     private Stored<CatalogObject> read(Requests requests) {
         Moment sentAt = Moment.now(fibers);
-        BlobStore.Blob blob = requests.get(Keys.CATALOG);
-        if (blob == null) throw new CorruptDataException("the catalog is missing from the bucket");
-        Stored<CatalogObject> stored = Stored.of(blob, CatalogObject::decode);
-        accept(stored.value().catalog());
+        BlobStore.Blob blob = require(requests);
+        Stored<CatalogObject> stored =
+                blob.etag().equals(lastSeen.etag()) ? lastSeen : remember(load(fibers, requests, blob, current));
         if (sentAt.millis() > provenAt.millis()) provenAt = sentAt;
         return stored;
     }
 
-    private static Stored<CatalogObject> readOrCreate(Requests requests, RandomGenerator random) {
+    private Stored<CatalogObject> remember(Stored<CatalogObject> stored) {
+        Catalog catalog = stored.value().catalog();
+        requireSameCluster(catalog);
+        if (catalog.version() >= lastSeen.value().catalog().version()) lastSeen = stored;
+        accept(catalog);
+        return stored;
+    }
+
+    private void accept(Catalog stored) {
+        if (stored.version() <= current.version()) return;
+        current = stored;
+        listeners.forEach(listener -> listener.accept(stored));
+    }
+
+    private void requireSameCluster(Catalog other) {
+        if (other.clusterUuid().equals(current.clusterUuid())) return;
+        throw new CorruptDataException("the catalog is of cluster " + other.clusterUuid() + ", not "
+                + current.clusterUuid() + "; all nodes must use one bucket");
+    }
+
+    private Requests patientRequests() {
+        long deadline = fibers.millis() + PATIENCE_MILLIS;
+        return bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline);
+    }
+
+    /** Decodes the object, or a later one, and reads those of its definitions that {@code known} lacks. */
+    private static Stored<CatalogObject> load(Fibers fibers, Requests requests, BlobStore.Blob first, Catalog known) {
+        BlobStore.Blob blob = first;
+        while (true) {
+            byte[] bytes = blob.bytes();
+            CatalogObject stored = fibers.call(() -> CatalogObject.decode(bytes));
+            try {
+                Catalog whole = new DefinitionObjects(fibers, requests).fill(stored.catalog(), known);
+                return new Stored<>(new CatalogObject(stored.format(), whole, stored.recentChanges()), blob.etag());
+            } catch (CorruptDataException e) {
+                // Cleanup may have taken a definition that was replaced meanwhile.
+                BlobStore.Blob later = require(requests);
+                if (later.etag().equals(blob.etag())) throw e;
+                blob = later;
+            }
+        }
+    }
+
+    private static BlobStore.Blob require(Requests requests) {
         BlobStore.Blob blob = requests.get(Keys.CATALOG);
-        if (blob != null) return Stored.of(blob, CatalogObject::decode);
-        String uuid = new UUID(random.nextLong(), random.nextLong()).toString();
-        CatalogObject empty = new CatalogObject(new Catalog(uuid, 0, new TreeMap<>(), List.of()), List.of());
-        return switch (requests.write(Keys.CATALOG, empty.encode(), BlobStore.Condition.ABSENT)) {
-            case Requests.Outcome.Won won -> new Stored<>(empty, won.etag());
-            case Requests.Outcome.Lost lost -> Stored.of(lost.stored(), CatalogObject::decode);
+        if (blob == null) throw new CorruptDataException("the catalog is missing from the bucket");
+        return blob;
+    }
+
+    private static BlobStore.Blob readOrCreate(Requests requests, Catalog empty) {
+        BlobStore.Blob blob = requests.get(Keys.CATALOG);
+        if (blob != null) return blob;
+        byte[] bytes = CatalogObject.first(empty).encode();
+        return switch (requests.write(Keys.CATALOG, bytes, BlobStore.Condition.ABSENT)) {
+            case Requests.Outcome.Won won -> new BlobStore.Blob(bytes, won.etag());
+            case Requests.Outcome.Lost lost -> lost.stored();
         };
     }
 

@@ -1,61 +1,44 @@
 package io.sluice.catalog;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectReader;
-import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Formats;
 import io.sluice.format.Envelope;
-import io.sluice.id.ShardId;
-import io.sluice.json.Json;
-import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * The catalog as it is stored: JSON in an envelope.
+ * The catalog as it is stored. It only names each index's {@link Definition}, so those of one that was just decoded hold
+ * nothing but their ids.
  *
+ * @param format the version that it was read in. No node writes a newer one into the bucket than the catalog's.
  * @param recentChanges the ids of the last changes, newest last. A writer whose reply was lost finds out here whether
  *     its change landed, even after others have followed it.
  */
-public record CatalogObject(Catalog catalog, List<Long> recentChanges) {
+public record CatalogObject(int format, Catalog catalog, List<Long> recentChanges) {
     static final int CHANGES_KEPT = 64;
-    private static final ObjectReader READER =
-            Json.MAPPER.readerFor(CatalogObject.class).with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+
+    public static CatalogObject first(Catalog catalog) {
+        return new CatalogObject(Formats.CURRENT, catalog, List.of());
+    }
 
     CatalogObject next(Catalog changed, long changeId) {
         List<Long> changes = Stream.concat(
                         recentChanges.stream().skip(Math.max(0, recentChanges.size() + 1 - CHANGES_KEPT)),
                         Stream.of(changeId))
                 .toList();
-        return new CatalogObject(
-                new Catalog(catalog.clusterUuid(), catalog.version() + 1, changed.indices(), changed.deleted()),
-                changes);
-    }
-
-    private boolean isSound() {
-        return recentChanges.stream().allMatch(Objects::nonNull)
-                && catalog.deleted().stream().allMatch(shard -> ShardId.isUuid(shard.indexUuid()))
-                && catalog.indices().values().stream()
-                        .allMatch(index -> index != null
-                                && ShardId.isUuid(index.uuid())
-                                && index.shards() >= 1
-                                && index.shards() <= IndexMetadata.MAX_SHARDS
-                                && index.replicas() >= 0);
+        return new CatalogObject(Formats.CURRENT, changed.withVersion(catalog.version() + 1), changes);
     }
 
     public byte[] encode() {
-        return Envelope.CATALOG.wrap(out -> out.bytes(Json.toBytes(this)));
+        return Envelope.CATALOG.wrap(out -> {
+            catalog.withDefinitions(index -> index.definition().reference()).writeTo(out);
+            out.list(recentChanges, (id, _) -> out.fixedLong(id));
+        });
     }
 
     public static CatalogObject decode(byte[] bytes) {
-        try {
-            CatalogObject stored =
-                    READER.readValue(Envelope.CATALOG.unwrap(bytes).bytes());
-            if (stored == null || !stored.isSound())
-                throw new CorruptDataException("the catalog holds values that no release writes");
-            return stored;
-        } catch (IOException e) {
-            throw new CorruptDataException("the catalog is not readable: " + e.getMessage());
-        }
+        Decoder in = Envelope.CATALOG.unwrap(bytes);
+        if (in.format() == 1) return FirstFormat.decode(in.bytes());
+        return new CatalogObject(in.format(), Catalog.readFrom(in), in.list(Decoder::fixedLong));
     }
 }

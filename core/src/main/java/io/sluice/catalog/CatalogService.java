@@ -26,6 +26,9 @@ public interface CatalogService {
     /** Completes with a catalog that was the latest at some instant after this call. Concurrent calls share a read. */
     CompletableFuture<Catalog> refresh();
 
+    /** Reads any definition of the index that a log may still name. */
+    CompletableFuture<Definition> definition(String indexUuid, Definition.Id id);
+
     /**
      * Applies a change to the latest catalog exactly once, and tells the other nodes. The function may run several
      * times; what it throws fails the future, and returning its argument stores nothing. The version is raised for it.

@@ -1,6 +1,9 @@
 package io.sluice.catalog;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import io.sluice.json.TimeValues;
 import java.time.Duration;
@@ -11,8 +14,6 @@ import java.util.stream.IntStream;
  * One index. The JSON trees are shared and must not be changed.
  *
  * @param refreshMillis -1 to publish only on request
- * @param settings every other setting, such as {@code analysis}, as a tree without the leading {@code index}
- * @param mappingVersion rises with every change to {@code mappings} or {@code settings}
  * @param aliases by alias name, each with its options, such as {@code is_write_index}
  */
 public record IndexMetadata(
@@ -22,11 +23,8 @@ public record IndexMetadata(
         int shards,
         int replicas,
         long refreshMillis,
-        ObjectNode settings,
-        ObjectNode mappings,
-        long mappingVersion,
+        Definition definition,
         ObjectNode aliases) {
-
     public static final int MAX_SHARDS = 4096;
     public static final String GC_DELETES = "gc_deletes";
     public static final String DEFAULT_GC_DELETES = "60s";
@@ -34,21 +32,59 @@ public record IndexMetadata(
     /** The setting by which OpenSearch shows that an index is closed. */
     private static final String CLOSED = "verified_before_close";
 
+    /** An index with a new definition. */
+    public IndexMetadata(
+            String name,
+            String uuid,
+            long createdMillis,
+            int shards,
+            int replicas,
+            long refreshMillis,
+            ObjectNode settings,
+            ObjectNode mappings,
+            long mappingVersion,
+            ObjectNode aliases) {
+        this(
+                name,
+                uuid,
+                createdMillis,
+                shards,
+                replicas,
+                refreshMillis,
+                new Definition(mappingVersion, settings, mappings),
+                aliases);
+    }
+
+    /** Every other setting, such as {@code analysis}, as a tree without the leading {@code index}. */
+    public ObjectNode settings() {
+        return definition.settings();
+    }
+
+    /** It is parsed for each call. */
+    public ObjectNode mappings() {
+        return definition.mappings();
+    }
+
+    /** Rises with every change to the mappings or the settings. */
+    public long mappingVersion() {
+        return definition.id().version();
+    }
+
     /** Whether clients are kept out. Its copies are kept up all the same. */
     public boolean closed() {
-        return settings.has(CLOSED);
+        return settings().has(CLOSED);
     }
 
     /** For how long a deleted document's version is remembered. */
     public Duration keepDeletes() {
-        return TimeValues.parse(GC_DELETES, settings.path(GC_DELETES).asText(DEFAULT_GC_DELETES));
+        return TimeValues.parse(GC_DELETES, settings().path(GC_DELETES).asText(DEFAULT_GC_DELETES));
     }
 
     public IndexMetadata withClosed(boolean closed) {
         ObjectNode next = closed
-                ? settings.deepCopy().put(CLOSED, "true")
-                : settings.deepCopy().without(CLOSED);
-        return revised(next, mappings);
+                ? settings().deepCopy().put(CLOSED, "true")
+                : settings().deepCopy().without(CLOSED);
+        return with(new Definition(mappingVersion() + 1, next, mappings()));
     }
 
     public ShardId shard(int number) {
@@ -60,20 +96,44 @@ public record IndexMetadata(
     }
 
     public IndexMetadata withMappings(ObjectNode next) {
-        return revised(settings, next);
+        return with(new Definition(mappingVersion() + 1, settings(), next));
     }
 
-    private IndexMetadata revised(ObjectNode nextSettings, ObjectNode nextMappings) {
-        return new IndexMetadata(
-                name,
-                uuid,
-                createdMillis,
-                shards,
-                replicas,
-                refreshMillis,
-                nextSettings,
-                nextMappings,
-                mappingVersion + 1,
-                aliases);
+    public IndexMetadata withAliases(ObjectNode next) {
+        return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, definition, next);
+    }
+
+    IndexMetadata with(Definition next) {
+        return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, next, aliases);
+    }
+
+    /** Whether its values are safe to act on. They come from the bucket or from another node. */
+    boolean isSound() {
+        return ShardId.isUuid(uuid) && shards >= 1 && shards <= MAX_SHARDS && replicas >= 0;
+    }
+
+    public static IndexMetadata readFrom(Decoder in) {
+        IndexMetadata index = new IndexMetadata(
+                in.string(),
+                in.string(),
+                in.number(),
+                in.count(),
+                in.count(),
+                in.number() - 1,
+                Definition.readFrom(in),
+                Definition.parse(in.string()));
+        if (!index.isSound()) throw new CorruptDataException("the catalog holds values that no release writes");
+        return index;
+    }
+
+    public void writeTo(Encoder out) {
+        out.string(name)
+                .string(uuid)
+                .number(createdMillis)
+                .number(shards)
+                .number(replicas)
+                .number(refreshMillis + 1);
+        definition.writeTo(out);
+        out.string(aliases.toString());
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog for the rest of a node: callable from any thread, with each change pushed to the other nodes. */
 public final class SharedCatalog implements CatalogService {
@@ -26,6 +27,14 @@ public final class SharedCatalog implements CatalogService {
     /** The members to tell of a change. An absent one may be starting or stopping, and answering requests meanwhile. */
     public record Audience(List<String> live, List<String> absent) {}
 
+    /** Changes that were stored together are told together. */
+    private record Telling(CatalogDelta delta, CompletableFuture<Change> outcome) {
+        @SuppressWarnings("ReferenceEquality") // An equal delta of a later call is a wish to tell the nodes again.
+        boolean isOf(CatalogDelta other) {
+            return delta == other;
+        }
+    }
+
     private final Fibers fibers;
     private final BucketCatalog stored;
     private final Transport transport;
@@ -35,6 +44,8 @@ public final class SharedCatalog implements CatalogService {
 
     /** The latest of those joins after which the catalog has been read. */
     private volatile long caughtUp = -1;
+
+    private @Nullable Telling lastTold;
 
     /** {@code retirement} runs on a fiber, and returns once the shards can take no more writes. */
     public SharedCatalog(
@@ -51,7 +62,7 @@ public final class SharedCatalog implements CatalogService {
         transport.register(
                 CHANGED,
                 (_, request) -> fibers.supply(() -> {
-                    stored.accept(CatalogObject.decode(request).catalog());
+                    stored.learn(CatalogDelta.fromBytes(request));
                     return new byte[0];
                 }));
     }
@@ -95,6 +106,11 @@ public final class SharedCatalog implements CatalogService {
     }
 
     @Override
+    public CompletableFuture<Definition> definition(String indexUuid, Definition.Id id) {
+        return offFiber(() -> stored.definition(indexUuid, id));
+    }
+
+    @Override
     public CompletableFuture<Change> update(UnaryOperator<Catalog> change) {
         return offFiber(() -> apply(change));
     }
@@ -114,7 +130,13 @@ public final class SharedCatalog implements CatalogService {
     }
 
     private Change apply(UnaryOperator<Catalog> change) {
-        byte[] message = stored.update(change).encode();
+        CatalogDelta delta = stored.store(change);
+        if (lastTold == null || !lastTold.isOf(delta)) lastTold = new Telling(delta, fibers.supply(() -> tell(delta)));
+        return fibers.await(lastTold.outcome());
+    }
+
+    private Change tell(CatalogDelta delta) {
+        byte[] message = fibers.call(delta::toBytes);
         Audience nodes = audience.get();
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
         fibers.waitFor(Broadcast.call(transport, nodes.absent(), CHANGED, message), ABSENT_PATIENCE_MILLIS);

@@ -12,6 +12,7 @@ import java.util.zip.CRC32C;
 /** The frame of every stored object: "SL", a letter for its kind, its format version, the body, and a CRC-32C. */
 public enum Envelope {
     CATALOG('C'),
+    DEFINITION('D'),
     OWNER('O'),
     HEAD('H'),
     LOG('L'),

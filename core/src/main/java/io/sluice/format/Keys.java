@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
 /** The names of objects in the bucket. No text from a user is part of any. */
 public final class Keys {
     public static final String CATALOG = "catalog";
+    public static final String DEFINITIONS = "definitions/";
     public static final String WRITERS = "writers/";
     public static final String SHARDS = "shards/";
 
     private static final Pattern OF_WRITER = Pattern.compile("writers/([^/]+)/(?:head|(log|packs)/(\\d{1,18}))");
     private static final Pattern OF_SHARD =
             Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/segments/(\\d{1,18})-\\d+");
+
+    private static final Pattern OF_DEFINITION =
+            Pattern.compile("definitions/([\\w-]{1,64})/(\\d{1,18})-(\\p{XDigit}{16})");
 
     private Keys() {}
 
@@ -30,6 +34,19 @@ public final class Keys {
 
     /** A key under a shard's {@code segments/}, with the term that wrote it. */
     public record SegmentKey(ShardId shard, long term) {}
+
+    public record DefinitionKey(String indexUuid, long version, long tag) {}
+
+    public static String definition(String indexUuid, long version, long tag) {
+        return DEFINITIONS + indexUuid + "/" + version + "-" + HexFormat.of().toHexDigits(tag);
+    }
+
+    public static @Nullable DefinitionKey parseDefinitionKey(String key) {
+        Matcher match = OF_DEFINITION.matcher(key);
+        if (!match.matches()) return null;
+        return new DefinitionKey(
+                match.group(1), Long.parseLong(match.group(2)), HexFormat.fromHexDigitsToLong(match.group(3)));
+    }
 
     public static String owner(ShardId shard) {
         return SHARDS + shard + "/owner";

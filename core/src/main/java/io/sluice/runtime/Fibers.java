@@ -3,11 +3,17 @@ package io.sluice.runtime;
 import io.sluice.error.Failures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Cooperative threads. One fiber of a node runs at a time, and gives way only inside {@link #waitFor} and the methods
@@ -53,6 +59,26 @@ public interface Fibers extends Clock {
     default <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
         futures.forEach(future -> waitFor(future, FOREVER));
         return futures.stream().map(this::await).toList();
+    }
+
+    /** Applies the function to each item, on at most that many fibers. After a failure it starts no more, and throws it. */
+    default <T, R> List<R> map(List<T> items, int atOnce, Function<T, R> function) {
+        Iterator<Integer> places = IntStream.range(0, items.size()).iterator();
+        SortedMap<Integer, R> results = new TreeMap<>();
+        Runnable work = () -> {
+            try {
+                while (places.hasNext()) {
+                    int place = places.next();
+                    results.put(place, function.apply(items.get(place)));
+                }
+            } finally {
+                places.forEachRemaining(_ -> {});
+            }
+        };
+        awaitAll(Stream.generate(() -> run(work))
+                .limit(Math.min(atOnce, items.size()))
+                .toList());
+        return List.copyOf(results.values());
     }
 
     default void sleep(long millis) {

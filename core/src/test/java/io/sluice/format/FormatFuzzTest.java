@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
@@ -65,6 +66,13 @@ class FormatFuzzTest {
     @Test
     void catalogs() {
         fuzz(bucket.matching(Keys.CATALOG), CatalogObject::decode, FormatFuzzTest::use);
+        CatalogObject kept = CatalogObject.decode(bucket.objects().get(Keys.CATALOG));
+        fuzz(Stream.of(kept.encode()), CatalogObject::decode, FormatFuzzTest::use);
+        fuzz(
+                kept.catalog().indices().values().stream()
+                        .map(index -> index.definition().encode()),
+                Definition::decode,
+                Definition::settings);
     }
 
     /** Spoilt bytes are seldom JSON, so each value is also replaced by one of every other kind. */
@@ -78,21 +86,33 @@ class FormatFuzzTest {
                     JsonNode bad = good.deepCopy();
                     ((ObjectNode) bad.at(parent)).set(name, Json.parse(value.getBytes(StandardCharsets.UTF_8)));
                     Fuzzer.accepts(
-                            bytes -> use(CatalogObject.decode(bytes)),
-                            Envelope.CATALOG.wrap(out -> out.bytes(Json.toBytes(bad))),
+                            json -> use(CatalogObject.decode(inFirstFormat(json))),
+                            Json.toBytes(bad),
                             parent + "/" + name + " = " + value);
                 }
             });
         }
         Fuzzer.accepts(
-                bytes -> use(CatalogObject.decode(bytes)), Envelope.CATALOG.wrap(out -> out.string("null")), "null");
+                json -> use(CatalogObject.decode(inFirstFormat(json))),
+                "null".getBytes(StandardCharsets.UTF_8),
+                "null");
+    }
+
+    private static byte[] inFirstFormat(byte[] json) {
+        byte[] object = Envelope.CATALOG.wrap(out -> out.bytes(json));
+        object[3] = 1;
+        CRC32C checksum = new CRC32C();
+        checksum.update(object, 0, object.length - Integer.BYTES);
+        return ByteBuffer.wrap(object)
+                .putInt(object.length - Integer.BYTES, (int) checksum.getValue())
+                .array();
     }
 
     private static void use(CatalogObject stored) {
         assertThat(stored.recentChanges()).doesNotContainNull();
         for (IndexMetadata index : stored.catalog().indices().values()) {
-            assertThat(List.of(index.name(), index.settings(), index.mappings(), index.aliases()))
-                    .hasSize(4);
+            assertThat(List.of(index.name(), index.definition(), index.aliases()))
+                    .hasSize(3);
             assertSafe(index.shardIds().getLast());
         }
     }

@@ -12,6 +12,7 @@ import io.sluice.index.document.StoredDocuments;
 import io.sluice.json.Json;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.query.QueryCompiler;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -57,7 +58,7 @@ public final class ListingShardBenchmark {
         Schema schema = Schema.of(Json.object(), mappings);
         Marketplace market = new Marketplace(1, Integer.parseInt(arguments[1]), 1);
         try (var shard =
-                new MeasuredShard(Path.of(arguments[0]), schema.indexAnalyzer(), IndexResources.Limits.standard())) {
+                new MeasuredShard(Path.of(arguments[0]), Analyzers.KEYWORD, IndexResources.Limits.standard())) {
             new ListingShardBenchmark(market, schema, shard).run(Integer.parseInt(arguments[2]));
         }
     }

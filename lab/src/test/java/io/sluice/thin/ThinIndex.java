@@ -6,6 +6,7 @@ import io.sluice.bench.traffic.Write;
 import io.sluice.index.codec.SluiceCodec;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.folder.SegmentFiles;
+import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -83,7 +84,7 @@ final class ThinIndex {
                 .mapToLong(item -> (long) listings.routing(item).hashCode() << Integer.SIZE | item)
                 .sorted()
                 .toArray();
-        IndexWriterConfig config = new IndexWriterConfig(listings.schema.indexAnalyzer())
+        IndexWriterConfig config = new IndexWriterConfig(Analyzers.KEYWORD)
                 .setCodec(SluiceCodec.INSTANCE)
                 .setIndexSort(MetadataFields.ORDER)
                 .setMergePolicy(NoMergePolicy.INSTANCE)

@@ -11,6 +11,7 @@ import io.sluice.index.KeptShard;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.json.Json;
+import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.lucene.OpenShard;
@@ -104,7 +105,7 @@ public final class ThinRig implements Callable<Integer> {
                 .flatMap(List::stream)
                 .iterator();
         SearchStream searches = new SearchStream(listings.market, SearchStream.Mix.CATALOG, neverRepeat, seed, 0);
-        try (KeptShard shard = new KeptShard(folder, listings.schema.indexAnalyzer())) {
+        try (KeptShard shard = new KeptShard(folder, Analyzers.KEYWORD)) {
             shard.writer.delete(ThinIndex.OUTDATED);
             for (int second = -warmUp; second < seconds; second++) {
                 for (int i = 0; i < UPDATES_PER_SECOND; i++) apply(writes.next(), listings, shard);

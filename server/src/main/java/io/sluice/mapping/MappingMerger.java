@@ -55,9 +55,6 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
                     if (!UPDATABLE.contains(parameter) && !was.equals(is)) throw conflict(name, parameter, was, is);
                 });
             }
-            // A write that races the change could be acknowledged with its value, and lose it when a new primary
-            // indexes it again.
-            if (field.coerces() && !next.coerces()) throw conflict(name, "coerce", true, false);
             for (MappedField subfield : field.subfields()) {
                 next.subfields().stream()
                         .filter(other -> other.name().equals(subfield.name()))

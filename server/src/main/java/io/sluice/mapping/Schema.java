@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
@@ -123,25 +122,12 @@ public final class Schema {
             throw SluiceException.illegalArgument(use + " does not support the metadata field [" + name + "]");
     }
 
-    /** Whether each field of the older schema has the same parameters here. */
-    public boolean keepsFieldsOf(Schema older) {
-        return older.fields.values().stream().allMatch(was -> {
-            MappedField is = fields.get(was.name());
-            return is != null && is.definition().equals(was.definition());
-        });
-    }
-
     public boolean routingRequired() {
         return mappings().has("_routing");
     }
 
     public IndexRules rules() {
         return rules;
-    }
-
-    /** For an index writer that takes only documents parsed with this schema. */
-    public Analyzer indexAnalyzer() {
-        return indexAnalyzer(() -> this);
     }
 
     /** Makes the terms that indexing makes, with their places in the text. The caller closes it. */
@@ -160,19 +146,6 @@ public final class Schema {
             @Override
             public int getPositionIncrementGap(String field) {
                 return fields.get(field) instanceof MappedText text ? text.positionGap() : 0;
-            }
-        };
-    }
-
-    static Analyzer indexAnalyzer(Supplier<Schema> latest) {
-        return new DelegatingAnalyzerWrapper(Analyzer.PER_FIELD_REUSE_STRATEGY) {
-            @Override
-            protected Analyzer getWrappedAnalyzer(String field) {
-                Schema schema = latest.get();
-                // The writer also asks about the gap between the values of fields that it does not analyze.
-                return schema.fields.get(field) instanceof MappedText text
-                        ? text.indexingAnalyzer()
-                        : Analyzers.KEYWORD;
             }
         };
     }

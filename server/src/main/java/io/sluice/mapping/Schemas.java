@@ -2,18 +2,17 @@ package io.sluice.mapping;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
-import io.sluice.error.SluiceException;
 import io.sluice.mapping.field.IndexRules;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.Supplier;
-import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
 
-/** The newest compiled schema of each index on this node. Any thread may call it. */
+/** The compiled schema of each index's current definition, for those that this node has worked on. Any thread may call it. */
 public final class Schemas {
-    private record Compiled(IndexMetadata index, Schema schema) {}
+    private record Compiled(Definition definition, Schema schema) {}
 
     private final Supplier<Catalog> catalog;
     private final ConcurrentMap<String, Compiled> byUuid = new ConcurrentHashMap<>();
@@ -26,38 +25,31 @@ public final class Schemas {
         this.catalog = catalog;
     }
 
-    /** The schema of exactly this version of an index that the catalog has stored. */
+    /** The schema of exactly this version of an index. */
     public Schema of(IndexMetadata index) {
-        Compiled known = byUuid.get(index.uuid());
-        if (known == null || known.index().mappingVersion() < index.mappingVersion()) {
-            Catalog current = catalog.get();
-            byUuid.keySet().removeIf(uuid -> !uuid.equals(index.uuid()) && current.byUuid(uuid) == null);
-            known = byUuid.compute(
-                    index.uuid(),
-                    (_, old) -> old != null && old.index().mappingVersion() >= index.mappingVersion()
-                            ? old
-                            : compile(index, old));
-        }
-        return known.index().mappingVersion() == index.mappingVersion()
-                ? known.schema()
-                : compile(index, known).schema();
+        return of(index.uuid(), index.definition());
     }
 
-    /** For the index's writers. It follows the mapping, so it knows the fields of any document parsed so far. */
-    public Analyzer indexAnalyzer(String indexUuid) {
-        return Schema.indexAnalyzer(() -> {
-            Compiled known = byUuid.get(indexUuid);
-            if (known != null) return known.schema();
-            IndexMetadata index = catalog.get().byUuid(indexUuid);
-            if (index == null) throw SluiceException.indexNotFound(indexUuid);
-            return of(index);
-        });
+    /** Only the current definition is kept. An older one is rarely asked for, and a newer one may never be stored. */
+    public Schema of(String indexUuid, Definition definition) {
+        Compiled known = byUuid.get(indexUuid);
+        if (known != null && known.definition().equals(definition)) return known.schema();
+        Catalog current = catalog.get();
+        IndexMetadata index = current.byUuid(indexUuid);
+        if (index == null || !index.definition().equals(definition))
+            return compile(definition, known).schema();
+        byUuid.keySet().removeIf(uuid -> current.byUuid(uuid) == null);
+        return byUuid.compute(
+                        indexUuid,
+                        (_, old) -> old != null && old.definition().equals(definition) ? old : compile(definition, old))
+                .schema();
     }
 
-    private static Compiled compile(IndexMetadata index, @Nullable Compiled other) {
+    private static Compiled compile(Definition definition, @Nullable Compiled other) {
         // Analyzers can hold thousands of synonyms, so a new field does not rebuild them.
-        boolean sameSettings = other != null && other.index().settings().equals(index.settings());
-        IndexRules rules = other != null && sameSettings ? other.schema().rules() : IndexRules.of(index.settings());
-        return new Compiled(index, Schema.of(rules, index.mappings()));
+        IndexRules rules = other != null && other.definition().settings().equals(definition.settings())
+                ? other.schema().rules()
+                : IndexRules.of(definition.settings());
+        return new Compiled(definition, Schema.of(rules, definition.mappings()));
     }
 }

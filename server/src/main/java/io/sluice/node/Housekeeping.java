@@ -1,6 +1,7 @@
 package io.sluice.node;
 
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.DefinitionCleanup;
 import io.sluice.cluster.Layout;
 import io.sluice.control.ClusterNode;
 import io.sluice.id.ShardId;
@@ -40,6 +41,7 @@ record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalo
 
     void tendBucket() {
         Janitor janitor = new Janitor(node);
+        DefinitionCleanup definitions = new DefinitionCleanup(node.fibers(), node.bucket(), catalog);
         while (true) {
             node.fibers().sleep(node.cleanupGraceMillis());
             if (!cluster.isController()) continue;
@@ -47,6 +49,7 @@ record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalo
             List<ShardId> deleted = catalog.current().deleted();
             if (!deleted.isEmpty()) node.fibers().waitFor(catalog.retire(deleted), Fibers.FOREVER);
             janitor.sweep(this::inCatalog);
+            definitions.sweep();
         }
     }
 

@@ -74,6 +74,7 @@ final class Node {
     private final SharedCatalog catalog;
     private final ClusterNode cluster;
     private final Replication replication;
+    private final AdminEndpoints admin;
     private final RestServer server;
     private final Duration stopNotice;
     private volatile boolean stopping;
@@ -164,7 +165,9 @@ final class Node {
         LocalCopies copies = new ServedCopies(fibers, replication);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters);
         brake.watch(searches::delayNanos);
-        List<Route> routes = routes(schemas, copies, searches);
+        WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system());
+        admin = new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
+        List<Route> routes = routes(schemas, writes, searches);
 
         warmUp.awaitOpeningRounds();
         Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
@@ -204,6 +207,7 @@ final class Node {
                 })
                 .join();
         notice.join();
+        admin.stopWaiting();
         server.close();
         cluster.close();
         transport.close();
@@ -230,8 +234,7 @@ final class Node {
         return opened;
     }
 
-    private List<Route> routes(Schemas schemas, LocalCopies copies, SearchService searches) {
-        WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system());
+    private List<Route> routes(Schemas schemas, WriteRouter writes, SearchService searches) {
         FunctionCounter.builder("sluice.write.rejected.items", writes, WriteRouter::rejectedItems)
                 .register(meters);
         for (Lane lane : Lane.values()) {
@@ -240,8 +243,6 @@ final class Node {
             meters.more().counter("sluice.transport.received.bytes", tags, transport, it -> it.bytesReceived(lane));
         }
         IndexResolver resolver = new IndexResolver(catalog);
-        AdminEndpoints admin =
-                new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
         DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, admin.indexCreator(), schemas);
         return Stream.of(
                         admin.routes(),

@@ -12,6 +12,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,8 @@ final class Exchange {
             @Nullable Authenticator authenticator,
             BodyBudget budget,
             Executor workers,
-            RequestMetrics metrics) {}
+            RequestMetrics metrics,
+            Set<Exchange> running) {}
 
     private enum Stage {
         READING,
@@ -185,6 +187,7 @@ final class Exchange {
     private void onEnd(Route route, RestRequest head, RequestBody incoming) {
         if (stage != Stage.READING) return;
         leaveReading(Stage.RUNNING);
+        services.running().add(this);
         try {
             if (incoming.needsWorker()) services.workers().execute(() -> run(route, head, incoming));
             else run(route, head, incoming);
@@ -229,6 +232,14 @@ final class Exchange {
         return new RestRequest(head.method(), head.params(), source.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** Its connection is about to be closed, and a client can do more with an answer than with a reset. Any thread may call it. */
+    void giveUp() {
+        context.runOnContext(_ -> refuse(new SluiceException(
+                503,
+                "node_closed_exception",
+                "this node is stopping and could not finish the request, which may or may not have taken effect")));
+    }
+
     private void onClientLeft() {
         clientLeft = true;
         CompletableFuture<?> running = cancellable;
@@ -256,6 +267,7 @@ final class Exchange {
     private void answer(RestResponse answer) {
         if (stage == Stage.ANSWERED) return;
         leaveReading(Stage.ANSWERED);
+        services.running().remove(this);
         if (body != null) body.release();
         services.metrics().record(routeName, answer.status(), System.nanoTime() - startNanos);
         if (clientLeft) return;

@@ -5,6 +5,6 @@ import java.util.concurrent.CompletableFuture;
 /** Creates an index on its first write. */
 @FunctionalInterface
 public interface IndexCreator {
-    /** As {@link IndexResolver#forWrite}, but a missing index is first created with default settings. */
-    CompletableFuture<IndexTarget> forWriteOrCreate(String name);
+    /** Creates a missing index with default settings, and then does as {@link IndexResolver#forWrite}. */
+    CompletableFuture<IndexTarget> createForWrite(String name);
 }

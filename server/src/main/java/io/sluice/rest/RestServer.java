@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -103,7 +104,8 @@ public final class RestServer implements AutoCloseable {
                 users == null ? null : new Authenticator(users),
                 budget,
                 workers,
-                new RequestMetrics(registry));
+                new RequestMetrics(registry),
+                ConcurrentHashMap.newKeySet());
     }
 
     /**
@@ -208,6 +210,8 @@ public final class RestServer implements AutoCloseable {
     public void close() {
         closing = true;
         socket.close();
+        CompletableFuture.delayedExecutor(SHUTDOWN_GRACE.minusSeconds(1).toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> services.running().forEach(Exchange::giveUp));
         Future.join(listeners.stream().map(Listener::shutdown).toList())
                 .toCompletionStage()
                 .toCompletableFuture()

@@ -2,6 +2,7 @@ package io.sluice.warmup;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Definition;
 import io.sluice.id.ShardId;
 import io.sluice.shard.Freshness;
 import java.util.List;
@@ -19,6 +20,11 @@ record FixedCatalog(Catalog current) implements CatalogService {
     @Override
     public CompletableFuture<Catalog> refresh() {
         return CompletableFuture.completedFuture(current);
+    }
+
+    @Override
+    public CompletableFuture<Definition> definition(String indexUuid, Definition.Id id) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("no log is replayed"));
     }
 
     @Override

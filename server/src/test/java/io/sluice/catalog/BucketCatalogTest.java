@@ -142,7 +142,7 @@ final class BucketCatalogTest {
         BucketCatalog catalog = opening.join();
 
         faults.cutOffUntil = 60_000;
-        CompletableFuture<CatalogObject> unanswered = fibers.supply(() -> catalog.update(append(new ShardId("a", 0))));
+        CompletableFuture<Void> unanswered = fibers.run(() -> catalog.update(append(new ShardId("a", 0))));
         world.runFor(60_000);
         assertThat(unanswered).isDone();
         assertThatThrownBy(unanswered::join).hasMessageContaining("may or may not have been saved");

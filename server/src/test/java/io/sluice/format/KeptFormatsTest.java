@@ -2,7 +2,6 @@ package io.sluice.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.catalog.CatalogObject;
 import io.sluice.index.reader.ReaderState;
 import java.io.IOException;
 import java.util.function.Function;
@@ -14,7 +13,6 @@ class KeptFormatsTest {
     @Test
     void whatTheReleaseWroteKeepsItsMeaning() throws IOException {
         KeptBucket bucket = KeptBucket.load();
-        assertKept(bucket.matching(Keys.CATALOG), CatalogObject::decode, CatalogObject::encode);
         assertKept(bucket.matching(".*/owner"), Owner::decode, Owner::encode);
         assertKept(bucket.matching(".*/head"), Head::decode, Head::encode);
         assertKept(bucket.matching(".*/log/.*"), LogSlot::decode, LogSlot::encode);

@@ -6,6 +6,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -34,7 +35,7 @@ final class MemoryIndex {
     MemoryIndex(Schema schema, List<ObjectNode> documents) {
         this.schema = schema;
         var directory = new ByteBuffersDirectory();
-        var config = new IndexWriterConfig(schema.indexAnalyzer())
+        var config = new IndexWriterConfig(Analyzers.KEYWORD)
                 .setMergePolicy(NoMergePolicy.INSTANCE)
                 .setMaxBufferedDocs(Math.max(2, documents.size() / 3));
         try (var writer = new IndexWriter(directory, config)) {

@@ -15,6 +15,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -138,7 +139,7 @@ class ParserFuzzTest {
         var dice = new Dice(seed);
         var catalog = new RandomCatalog(dice);
         Schema schema = Schema.of(catalog.settings(), catalog.mappings());
-        try (var writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig(schema.indexAnalyzer()))) {
+        try (var writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig(Analyzers.KEYWORD))) {
             for (int n = 0; n < 1500; n++) {
                 ObjectNode document = damage(dice, dice.oneIn(4) ? catalog.oddDocument(n) : catalog.document(n));
                 byte[] source = Json.toBytes(document);

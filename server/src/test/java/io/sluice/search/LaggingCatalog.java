@@ -2,6 +2,7 @@ package io.sluice.search;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Definition;
 import io.sluice.id.ShardId;
 import io.sluice.shard.Freshness;
 import java.io.IOException;
@@ -40,6 +41,11 @@ public final class LaggingCatalog implements CatalogService {
     public CompletableFuture<Catalog> refresh() {
         heldBack = null;
         return ageMillis > 0 ? CompletableFuture.failedFuture(new IOException("the store is down")) : latest.refresh();
+    }
+
+    @Override
+    public CompletableFuture<Definition> definition(String indexUuid, Definition.Id id) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("no log is replayed"));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.sluice.index.ShardView;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Snapshot;
@@ -32,7 +33,7 @@ final class RigShard implements Closeable {
         this.storage = LuceneStorage.open(folder, resources, damage -> {
             throw new AssertionError(damage);
         });
-        this.writer = storage.openWriter(1, null, schema.indexAnalyzer(), new FakeLink());
+        this.writer = storage.openWriter(1, null, Analyzers.KEYWORD, new FakeLink());
         publish();
     }
 

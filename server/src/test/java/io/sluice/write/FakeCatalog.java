@@ -3,20 +3,24 @@ package io.sluice.write;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.shard.Freshness;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A catalog in memory, with one index. */
 public final class FakeCatalog implements CatalogService {
+    private final Map<Definition.Id, Definition> earlier = new ConcurrentHashMap<>();
     private volatile Catalog current;
 
     public FakeCatalog(int shards, String mappings) {
@@ -30,7 +34,7 @@ public final class FakeCatalog implements CatalogService {
     }
 
     public void replaceMappings(String mappings) {
-        current = current.with(index().withMappings(parse(mappings)));
+        var _ = update(old -> old.with(index().withMappings(parse(mappings))));
     }
 
     public void replaceSettings(String settings) {
@@ -68,7 +72,15 @@ public final class FakeCatalog implements CatalogService {
     }
 
     @Override
+    public CompletableFuture<Definition> definition(String indexUuid, Definition.Id id) {
+        return CompletableFuture.completedFuture(Objects.requireNonNull(earlier.get(id)));
+    }
+
+    @Override
     public synchronized CompletableFuture<Change> update(UnaryOperator<Catalog> change) {
+        current.indices()
+                .values()
+                .forEach(index -> earlier.put(index.definition().id(), index.definition()));
         current = change.apply(current);
         return CompletableFuture.completedFuture(new Change(true));
     }

@@ -196,42 +196,6 @@ class AdminIT {
     }
 
     @Test
-    void writesArePublishedBeforeARuleThatIndexedThemChanges() {
-        CLUSTER.createIndex("items", """
-            {"settings": {"refresh_interval": -1}, "mappings": {"properties": {"stock": {"type": "keyword"}}}}""");
-        CLUSTER.call("PUT", "/items/_doc/1", "{\"stock\": \"12\"}").ok();
-        CLUSTER.call("PUT", "/items/_mapping", "{\"properties\": {\"color\": {\"type\": \"keyword\"}}}")
-                .ok();
-        CLUSTER.call("PUT", "/items/_settings", "{\"max_result_window\": 50}").ok();
-        assertThat(CLUSTER.get("/items/_count").ok().path("count").asInt())
-                .as("neither alters a rule")
-                .isZero();
-
-        CLUSTER.call(
-                        "PUT",
-                        "/items/_mapping",
-                        "{\"properties\": {\"stock\": {\"type\": \"keyword\", \"ignore_above\": 1}}}")
-                .ok();
-        String primary = CLUSTER.primaryOf("items", 0);
-        CLUSTER.kill(primary);
-        CLUSTER.start(primary);
-        CLUSTER.awaitGreen();
-        assertThat(CLUSTER.get("/items/_count?q=stock:12").ok().path("count").asInt())
-                .isOne();
-    }
-
-    @Test
-    void coercingCanBeTurnedOnAndNotOff() {
-        String stock = "{\"properties\": {\"stock\": {\"type\": \"long\", \"coerce\": %s}}}";
-        CLUSTER.createIndex("items", "{\"mappings\": " + stock.formatted(false) + "}");
-        CLUSTER.call("PUT", "/items/_mapping", stock.formatted(true)).ok();
-        assertThat(CLUSTER.call("PUT", "/items/_mapping", stock.formatted(false))
-                        .body())
-                .contains("Cannot update parameter [coerce] from [true] to [false]");
-        CLUSTER.call("PUT", "/items/_doc/1", "{\"stock\": \"12\"}").ok();
-    }
-
-    @Test
     void settingsTakeEffect() {
         CLUSTER.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
         CLUSTER.call(

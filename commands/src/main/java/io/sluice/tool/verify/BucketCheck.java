@@ -2,6 +2,7 @@ package io.sluice.tool.verify;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
@@ -58,6 +59,9 @@ final class BucketCheck {
                         new ShardCheck(bucket, findings, shard, quick, published.contains(shard))::look);
         }
         confirmAll("shards", shards);
+        Map<String, Consumer<Set<String>>> definitions = new LinkedHashMap<>();
+        for (IndexMetadata index : indices) definitions.put(index.name(), _ -> checkDefinition(index.uuid()));
+        confirmAll("mappings", definitions);
         return new Report(
                 findings,
                 indices.size(),
@@ -77,6 +81,17 @@ final class BucketCheck {
             findings.damage.add(e.getMessage() + " (so no shard was checked)");
             return List.of();
         }
+    }
+
+    /** A catalog of release 0.1.0 holds the definitions itself. */
+    private void checkDefinition(String uuid) {
+        CatalogObject stored = bucket.require(Keys.CATALOG, CatalogObject::decode);
+        IndexMetadata index = stored.catalog().byUuid(uuid);
+        if (index == null || stored.format() == 1) return;
+        String key = Keys.definition(
+                uuid, index.mappingVersion(), index.definition().id().tag());
+        findings.referenced.add(key);
+        bucket.require(key, Definition::decode);
     }
 
     private static Map<String, Long> lastSlots(Set<String> listed) {

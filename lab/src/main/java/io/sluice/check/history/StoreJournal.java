@@ -184,6 +184,7 @@ public final class StoreJournal {
             throw new IllegalStateException("a log record of " + shard + " has an unknown format");
         var _ = in.number(); // record
         var _ = in.number(); // mapping version
+        var _ = in.fixedLong(); // its tag
         var _ = in.fixedLong(); // sender
         var _ = in.number(); // batch
         var _ = in.number(); // mark

@@ -7,6 +7,8 @@ import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.FieldType;
 
 /**
  * A text field's analyzer as the index writer uses it. Some legal chains make offsets go backward or start before the
@@ -28,9 +30,17 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
         return analyzer;
     }
 
-    @Override
-    public int getPositionIncrementGap(String field) {
-        return positionGap;
+    /**
+     * A field that brings this analyzer along. The index writer's own has no say, so a document is indexed by the schema
+     * that parsed it, whatever the index's analysis is by then.
+     */
+    Field field(String name, String text, FieldType type) {
+        return new Field(name, text, type) {
+            @Override
+            public TokenStream tokenStream(Analyzer ofWriter, TokenStream reuse) {
+                return IndexingAnalyzer.this.tokenStream(name, text);
+            }
+        };
     }
 
     @Override
@@ -38,7 +48,7 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
         return new TokenStreamComponents(components.getSource(), new Indexable(components.getTokenStream()));
     }
 
-    private static final class Indexable extends TokenFilter {
+    private final class Indexable extends TokenFilter {
         private final OffsetAttribute offsets = addAttribute(OffsetAttribute.class);
         private final PositionIncrementAttribute increment = addAttribute(PositionIncrementAttribute.class);
         private boolean first;
@@ -60,6 +70,13 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
             if (first && increment.getPositionIncrement() == 0) increment.setPositionIncrement(1);
             first = false;
             return true;
+        }
+
+        /** The writer adds this increment to the position at which the field's next value starts. */
+        @Override
+        public void end() throws IOException {
+            super.end();
+            increment.setPositionIncrement(increment.getPositionIncrement() + positionGap);
         }
     }
 }

@@ -107,11 +107,6 @@ public abstract non-sealed class MappedField implements Mapped {
         return (double) docValue;
     }
 
-    /** Whether it takes a number that is written as a string, and cuts a fraction that it cannot hold. */
-    public boolean coerces() {
-        return false;
-    }
-
     /** A range's bound at the precision of this field's values, so that a value which was written like it is equal to it. */
     public double roundBound(double bound) {
         return bound;

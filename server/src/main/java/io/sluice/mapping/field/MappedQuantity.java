@@ -27,11 +27,6 @@ abstract class MappedQuantity extends MappedNumber {
         add(encode(token, text), out);
     }
 
-    @Override
-    public final boolean coerces() {
-        return coerce;
-    }
-
     /** For a value in a document. */
     final long encode(JsonToken token, String text) {
         if (!token.isNumeric() && !(coerce && token == JsonToken.VALUE_STRING))

@@ -12,7 +12,6 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.StopwordAnalyzerBase;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
-import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexableField;
@@ -47,7 +46,7 @@ public final class MappedText extends MappedTerms {
 
     private final Analyzer analyzer;
     private final int positionGap;
-    private final Analyzer indexingAnalyzer;
+    private final IndexingAnalyzer indexingAnalyzer;
     private final Analyzer searchAnalyzer;
     private final Analyzer phraseAnalyzer;
     private final FieldType luceneType = new FieldType();
@@ -88,10 +87,6 @@ public final class MappedText extends MappedTerms {
         return positionGap;
     }
 
-    public Analyzer indexingAnalyzer() {
-        return indexingAnalyzer;
-    }
-
     @Override
     public DocValues docValues() {
         return DocValues.NONE;
@@ -123,7 +118,7 @@ public final class MappedText extends MappedTerms {
         if (!indexed) return;
         // The standard and language analyzers cut long words, so they are spared this second pass.
         if (text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase)) checkTerms(text);
-        out.add(new Field(name(), text, luceneType));
+        out.add(indexingAnalyzer.field(name(), text, luceneType));
     }
 
     private void checkTerms(String text) {

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 /** Puts together every endpoint under this package. It also answers other nodes' calls for this node's figures. */
 public final class AdminEndpoints {
     private final IndexLifecycle lifecycle;
+    private final HealthWatch health;
     private final List<Route> routes;
 
     public AdminEndpoints(
@@ -41,11 +42,11 @@ public final class AdminEndpoints {
             WriteRouter writes) {
         IndexResolver resolver = new IndexResolver(catalogs);
         CatalogEditor editor = new CatalogEditor(catalogs);
-        HealthWatch health = new HealthWatch(catalogs, admin);
+        health = new HealthWatch(catalogs, admin);
         NodeReports reports = new NodeReports(cluster, transport, copies);
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
         routes = Stream.of(
-                        new IndexEndpoints(resolver, editor, lifecycle, schemas, writes).routes(),
+                        new IndexEndpoints(resolver, editor, lifecycle, schemas).routes(),
                         new AliasEndpoints(resolver, editor).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),
@@ -60,6 +61,11 @@ public final class AdminEndpoints {
 
     public List<Route> routes() {
         return routes;
+    }
+
+    /** The node is about to close its port, so requests that wait for the cluster's health are answered as it is. */
+    public void stopWaiting() {
+        health.stop();
     }
 
     public IndexCreator indexCreator() {

@@ -1,5 +1,6 @@
 package io.sluice.rest.document;
 
+import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.mapping.Schemas;
@@ -17,8 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
@@ -44,13 +47,19 @@ final class Dispatcher {
     }
 
     CompletableFuture<Token> write(List<WriteRequest> writes, Refresh refresh, Duration hold) {
-        Map<String, Boolean> creates = new LinkedHashMap<>();
+        Map<String, List<WriteRequest>> byIndex = new LinkedHashMap<>();
         for (WriteRequest write : writes) {
-            if (write.outcome == null) creates.merge(write.index, write.createsIndex(), Boolean::logicalOr);
+            if (write.outcome == null)
+                byIndex.computeIfAbsent(write.index, _ -> new ArrayList<>()).add(write);
         }
+        Queue<FirstWrites> firsts = new ConcurrentLinkedQueue<>();
         Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
-        creates.forEach(
-                (name, create) -> targets.put(name, create ? creator.forWriteOrCreate(name) : resolver.forWrite(name)));
+        byIndex.forEach((name, own) -> targets.put(name, resolver.forWrite(name).exceptionallyComposeAsync(failure -> {
+            if (!isMissingIndex(failure)) return CompletableFuture.failedFuture(failure);
+            FirstWrites first = new FirstWrites(name, own);
+            firsts.add(first);
+            return first.create(creator);
+        })));
         return settled(targets)
                 .thenComposeAsync(
                         _ -> {
@@ -60,7 +69,13 @@ final class Dispatcher {
                             }
                             return execute(writes, targets, items -> router.execute(items, refresh, hold));
                         },
-                        executorFor(writes));
+                        executorFor(writes))
+                .whenComplete((_, _) -> firsts.forEach(FirstWrites::amend));
+    }
+
+    private static boolean isMissingIndex(Throwable failure) {
+        return Failures.unwrap(failure) instanceof SluiceException known
+                && known.type().equals(SluiceException.INDEX_NOT_FOUND);
     }
 
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst) {

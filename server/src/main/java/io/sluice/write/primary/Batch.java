@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
 import io.sluice.write.Condition;
@@ -65,8 +64,8 @@ final class Batch {
      *
      * @return what to add to the mapping before the batch can be applied, by the position that needs it
      */
-    Map<Integer, ObjectNode> prepare() throws IOException {
-        Map<Integer, ObjectNode> additions = new LinkedHashMap<>();
+    Map<Integer, Decision.NeedsMapping> prepare(long term) throws IOException {
+        Map<Integer, Decision.NeedsMapping> additions = new LinkedHashMap<>();
         Set<String> ids = new HashSet<>();
         for (int i = 0; i < prepared.length; i++) {
             Operation operation = operations.get(i);
@@ -75,8 +74,34 @@ final class Batch {
             if (failure != null) decision = prepared[i] = new Decision.Answer(new Outcome.Failed(failure));
             else if (ids.add(operation.id())) decision = prepared[i] = decide(operation);
             else decision = newFieldsOf(operation);
-            if (decision instanceof Decision.NeedsMapping needed) additions.put(i, needed.addition());
+            if (decision instanceof Decision.NeedsMapping needed) additions.put(i, needed);
         }
+        return additions.keySet().stream().allMatch(i -> prepared[i] != null) ? additions : rehearse(term);
+    }
+
+    /** Goes through the batch as if Lucene took every write, so that a later one that would conflict adds no field. */
+    private Map<Integer, Decision.NeedsMapping> rehearse(long term) throws IOException {
+        Map<Integer, Decision.NeedsMapping> additions = new LinkedHashMap<>();
+        long loadedBefore = loadedBytes;
+        long seqNo = ledger.maxSeqNo();
+        for (int i = 0; i < prepared.length; i++) {
+            String id = operations.get(i).id();
+            Decision decision = prepared[i] != null ? prepared[i] : decide(operations.get(i));
+            if (decision instanceof Decision.Write write) {
+                latest.put(
+                        id,
+                        new Document(
+                                id, new Revision(write.version(), ++seqNo, term), write.routing(), write.source()));
+            } else if (decision instanceof Decision.NeedsMapping write) {
+                latest.put(
+                        id,
+                        new Document(
+                                id, new Revision(write.version(), ++seqNo, term), write.routing(), write.source()));
+                additions.put(i, write);
+            }
+        }
+        latest.clear();
+        loadedBytes = loadedBefore;
         return additions;
     }
 

@@ -29,7 +29,9 @@ sealed interface Decision {
             List<IndexableField> fields)
             implements Decision {}
 
-    record NeedsMapping(ObjectNode addition) implements Decision {}
+    /** A write that has to wait until the mapping has its new fields. */
+    record NeedsMapping(String id, long version, @Nullable String routing, byte[] source, ObjectNode addition)
+            implements Decision {}
 
     /** Decides a write, given the document, its delete marker, or null if there is neither. */
     static Decision of(Operation operation, @Nullable Document current, Schema schema) {
@@ -86,7 +88,8 @@ sealed interface Decision {
         return switch (DocumentParser.parse(schema, operation.id(), source)) {
             case ParsedDocument.Fields parsed ->
                 new Write(exists(current) ? Result.UPDATED : Result.CREATED, version, routing, source, parsed.fields());
-            case ParsedDocument.NeedsMapping needed -> new NeedsMapping(needed.addition());
+            case ParsedDocument.NeedsMapping needed ->
+                new NeedsMapping(operation.id(), version, routing, source, needed.addition());
         };
     }
 

@@ -1,81 +1,138 @@
 package io.sluice.write.primary;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One index's mapping as its primaries use and extend it. Thread-safe. */
-record Mappings(CatalogService catalog, Schemas schemas, String indexUuid) {
-    private static final long CATALOG_TIMEOUT_SECONDS = 30;
+/** One index's mapping as a primary uses and extends it. Thread-safe. */
+final class Mappings {
+    private final CatalogService catalog;
+    private final Schemas schemas;
+    private final String indexUuid;
+    /** A log has long runs of one definition. */
+    private volatile @Nullable Versioned lastReplayed;
 
-    /** A schema and its version. */
-    record Versioned(Schema schema, long version) {}
+    /** A schema, and the definition that it was compiled from. */
+    record Versioned(Schema schema, Definition.Id id) {
+        long version() {
+            return id.version();
+        }
+    }
+
+    /** What came of storing a batch's new fields, by the position of the write that brought them. */
+    record Extended(Set<Integer> added, Map<Integer, SluiceException> refused) {}
+
+    Mappings(CatalogService catalog, Schemas schemas, String indexUuid) {
+        this.catalog = catalog;
+        this.schemas = schemas;
+        this.indexUuid = indexUuid;
+    }
+
+    CompletableFuture<Catalog> refresh() {
+        return catalog.refresh();
+    }
+
+    /** The index as this node knows it, if it does. */
+    @Nullable
+    IndexMetadata index() {
+        return catalog.current().byUuid(indexUuid);
+    }
 
     /** The mapping that this node knows, or null if it is older than that version or the index is unknown. */
     @Nullable
     Versioned atLeast(long version) {
-        IndexMetadata index = catalog.current().byUuid(indexUuid);
-        return index == null || index.mappingVersion() < version
-                ? null
-                : new Versioned(schemas.of(index), index.mappingVersion());
+        IndexMetadata index = index();
+        return index == null || index.mappingVersion() < version ? null : compile(index.definition());
     }
 
     /** As {@link #atLeast}, but it blocks to read the catalog if it must. */
     Versioned require(long version) throws IOException {
-        Versioned mapping = atLeast(version);
-        if (mapping != null) return mapping;
-        try {
-            catalog.refresh()
-                    .copy()
-                    .orTimeout(CATALOG_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    .join();
-        } catch (CompletionException e) {
-            // A silent store is not this disk's fault, so it cancels a takeover and does not fail it.
-            throw new CancellationException(
-                    "cannot read the catalog for mapping version " + version + ": " + e.getCause());
-        }
-        mapping = atLeast(version);
-        if (mapping == null)
-            throw new IOException("the catalog has no index " + indexUuid + " at mapping version " + version);
-        return mapping;
+        return compile(newest(version));
     }
 
-    /** Stores new fields with one change of the catalog, and completes with the reason for each that it could not. */
-    CompletableFuture<Map<Integer, SluiceException>> extend(Map<Integer, ObjectNode> additions) {
-        Map<Integer, SluiceException> refused = new ConcurrentHashMap<>();
+    /** The mapping and analysis that a log record names. It blocks to read them if they have been replaced since. */
+    Versioned exactly(Definition.Id id) throws IOException {
+        Versioned last = lastReplayed;
+        if (last != null && last.id().equals(id)) return last;
+        Definition newest = newest(id.version());
+        Versioned found =
+                compile(newest.id().equals(id) ? newest : await(catalog.definition(indexUuid, id), id.version()));
+        lastReplayed = found;
+        return found;
+    }
+
+    /**
+     * Stores new fields with one change of the catalog. Each source is parsed again with the fields of those before it,
+     * so that one which they make unfit adds none of its own.
+     */
+    CompletableFuture<Extended> extend(Map<Integer, Decision.NeedsMapping> needs) {
+        Extended outcome = new Extended(ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>());
         return catalog.update(current -> {
-                    refused.clear();
+                    outcome.added().clear();
+                    outcome.refused().clear();
                     IndexMetadata index = current.byUuid(indexUuid);
                     if (index == null) return current;
-                    Schema before = schemas.of(index);
-                    Schema schema = before;
-                    Set<ObjectNode> merged = new HashSet<>();
-                    for (Map.Entry<Integer, ObjectNode> addition : additions.entrySet()) {
-                        try {
-                            if (!merged.contains(addition.getValue()))
-                                schema = schema.mergeDynamic(addition.getValue());
-                            merged.add(addition.getValue());
-                        } catch (SluiceException e) {
-                            refused.put(addition.getKey(), e);
-                        }
-                    }
-                    return schema.mappings().equals(before.mappings())
-                            ? current
-                            : current.with(index.withMappings(schema.mappings()));
+                    Schema schema = extend(schemas.of(index), needs, outcome);
+                    return outcome.added().isEmpty() ? current : current.with(index.withMappings(schema.mappings()));
                 })
-                .thenApply(_ -> refused);
+                .thenApply(_ -> outcome);
+    }
+
+    private static Schema extend(Schema before, Map<Integer, Decision.NeedsMapping> needs, Extended outcome) {
+        Schema schema = before;
+        Set<ObjectNode> mapped = new HashSet<>();
+        for (Map.Entry<Integer, Decision.NeedsMapping> entry : needs.entrySet()) {
+            Decision.NeedsMapping need = entry.getValue();
+            if (mapped.contains(need.addition())) continue;
+            try {
+                if (DocumentParser.parse(schema, need.id(), need.source())
+                        instanceof ParsedDocument.NeedsMapping still) {
+                    schema = schema.mergeDynamic(still.addition());
+                    outcome.added().add(entry.getKey());
+                }
+                mapped.add(need.addition());
+            } catch (SluiceException e) {
+                outcome.refused().put(entry.getKey(), e);
+            }
+        }
+        return schema;
+    }
+
+    private Definition newest(long atLeast) throws IOException {
+        IndexMetadata index = index();
+        if (index == null || index.mappingVersion() < atLeast)
+            index = await(catalog.refresh(), atLeast).byUuid(indexUuid);
+        if (index == null || index.mappingVersion() < atLeast)
+            throw new IOException("the catalog has no index " + indexUuid + " at mapping version " + atLeast);
+        return index.definition();
+    }
+
+    private Versioned compile(Definition definition) {
+        return new Versioned(schemas.of(indexUuid, definition), definition.id());
+    }
+
+    /** The catalog gives up by itself on a store that does not answer. */
+    private static <T> T await(CompletableFuture<T> read, long version) throws IOException {
+        try {
+            return read.join();
+        } catch (CompletionException e) {
+            throw new IOException("cannot read mapping version " + version, Failures.unwrap(e));
+        }
     }
 }

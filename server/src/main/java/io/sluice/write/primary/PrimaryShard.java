@@ -1,12 +1,13 @@
 package io.sluice.write.primary;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
@@ -68,7 +69,7 @@ final class PrimaryShard implements Primary {
         record Answered(CompletableFuture<ShardReply> reply) implements Turn {}
 
         /** Nothing was applied. It needs these additions to the mapping first, or with none just a newer catalog. */
-        record NeedsMapping(Map<Integer, ObjectNode> additions) implements Turn {}
+        record NeedsMapping(Map<Integer, Decision.NeedsMapping> additions) implements Turn {}
     }
 
     private PrimaryShard(
@@ -86,9 +87,9 @@ final class PrimaryShard implements Primary {
             throws IOException {
         Mappings mappings = host.mappings();
         Ledger ledger = new Ledger(base, host.scheduler().millis());
-        ledger.usedMapping(mappings.require(ledger.mappingVersion()).version());
-        ShardWriter writer =
-                storage.openWriter(term, base, mappings.schemas().indexAnalyzer(mappings.indexUuid()), link);
+        IndexMetadata index = mappings.index();
+        if (index != null) ledger.usedMapping(index.mappingVersion());
+        ShardWriter writer = storage.openWriter(term, base, Analyzers.KEYWORD, link);
         PrimaryShard primary = new PrimaryShard(term, storage, writer, ledger, link, host);
         try {
             ledger.markers().open(writer.markerFiles());
@@ -133,13 +134,12 @@ final class PrimaryShard implements Primary {
                 host.mappings().atLeast(Math.max(request.mappingVersion(), ledger.mappingVersion()));
         if (mapping == null) return new Turn.NeedsMapping(Map.of());
         Batch batch = new Batch(request.operations(), failed, mapping.schema(), documents, ledger);
-        Map<Integer, ObjectNode> additions = batch.prepare();
+        Map<Integer, Decision.NeedsMapping> additions = batch.prepare(term);
         if (!additions.isEmpty()) return new Turn.NeedsMapping(additions);
         lock.lock();
         try {
             if (!isActive()) return answered(new ShardReply.NotHere());
-            return new Turn.Answered(
-                    after(apply(batch, request.stamp(), inDoubt, mapping.version()), batch.outcomes()));
+            return new Turn.Answered(after(apply(batch, request.stamp(), inDoubt, mapping.id()), batch.outcomes()));
         } finally {
             lock.unlock();
         }
@@ -153,7 +153,7 @@ final class PrimaryShard implements Primary {
                         deposed == null ? new ShardReply.Refused(stalled.reason()) : new ShardReply.NotHere());
     }
 
-    private CompletableFuture<Void> apply(Batch batch, Stamp stamp, boolean inDoubt, long mappingVersion)
+    private CompletableFuture<Void> apply(Batch batch, Stamp stamp, boolean inDoubt, Definition.Id definition)
             throws IOException {
         try {
             batch.apply(term);
@@ -161,11 +161,7 @@ final class PrimaryShard implements Primary {
             // An earlier attempt still on its way must find a receipt, or a "conflict" could be applied after all.
             if (batch.written().isEmpty() && !inDoubt) return link.confirm();
             LogRecord record = new LogRecord(
-                    ledger.lastRecord() + 1,
-                    mappingVersion,
-                    stamp,
-                    Receipts.receipt(batch.outcomes()),
-                    batch.written());
+                    ledger.lastRecord() + 1, definition, stamp, Receipts.receipt(batch.outcomes()), batch.written());
             ledger.record(record, now());
             dirty = true;
             CompletableFuture<Void> stored = link.append(record.toBytes());
@@ -207,13 +203,14 @@ final class PrimaryShard implements Primary {
     }
 
     void expire() {
-        IndexMetadata index =
-                host.mappings().catalog().current().byUuid(host.mappings().indexUuid());
+        IndexMetadata index = host.mappings().index();
         lock.lock();
         try {
-            if (index != null
-                    && isActive()
-                    && ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
+            if (index == null || !isActive()) return;
+            if (ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
+            // A quiet shard too must say when it is done with older mappings, or cleanup would have to keep them all.
+            if (index.mappingVersion() > ledger.mappingVersion()) dirty = true;
+            ledger.usedMapping(index.mappingVersion());
         } catch (IOException e) {
             writer.fail(e);
         } finally {

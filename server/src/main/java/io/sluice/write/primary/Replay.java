@@ -1,6 +1,8 @@
 package io.sluice.write.primary;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.ParsedDocument;
 import io.sluice.write.Document;
 import java.io.IOException;
 import java.util.List;
@@ -25,16 +27,34 @@ final class Replay {
         for (byte[] bytes : records) {
             LogRecord record = LogRecord.parse(bytes);
             if (record.number() <= inBase) continue;
-            Mappings.Versioned mapping = mappings.require(record.mappingVersion());
+            Mappings.Versioned mapping = record.namesItsDefinition()
+                    ? mappings.exactly(record.definition())
+                    : mappings.require(record.mappingVersion());
             ledger.record(record, nowMillis);
             ledger.usedMapping(mapping.version());
-            for (Document document : record.written()) store(document, mapping, documents);
+            for (Document document : record.written()) {
+                if (record.namesItsDefinition()) store(document, mapping, documents);
+                else storeLeniently(document, mapping, documents);
+            }
             memory.relieve(documents);
         }
     }
 
-    /** The write was acknowledged, so it is kept even if today's mapping would refuse it. */
     private static void store(Document document, Mappings.Versioned mapping, ShardDocuments documents)
+            throws IOException {
+        byte[] source = document.source();
+        ParsedDocument parsed = source == null
+                ? new ParsedDocument.Fields(List.of())
+                : DocumentParser.parse(mapping.schema(), document.id(), source);
+        if (!(parsed instanceof ParsedDocument.Fields fields)) {
+            throw new CorruptDataException("the document at sequence number "
+                    + document.revision().seqNo() + " does not fit the mapping that its log record names");
+        }
+        documents.store(document, fields.fields(), false);
+    }
+
+    /** For a write that release 0.1.0 acknowledged, under a mapping that may be gone. It is kept even if the newest would refuse it. */
+    private static void storeLeniently(Document document, Mappings.Versioned mapping, ShardDocuments documents)
             throws IOException {
         byte[] source = document.source();
         try {

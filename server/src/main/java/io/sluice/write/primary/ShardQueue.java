@@ -1,22 +1,22 @@
 package io.sluice.write.primary;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
+import io.sluice.write.Operation;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +38,6 @@ final class ShardQueue {
      */
     private static final Duration MAX_DELAY = Duration.ofSeconds(5);
 
-    private static final int MAX_MAPPING_ROUNDS = 8;
-    private static final long MAPPING_TIMEOUT_MILLIS = 10_000;
-
     private final PrimaryShard primary;
     private final Mappings mappings;
     private final Scheduler scheduler;
@@ -50,6 +47,8 @@ final class ShardQueue {
     private final TurnQueue finds;
     private final InFlight queued = new InFlight(MAX_QUEUED_BYTES);
     private final AtomicInteger forcedMerges = new AtomicInteger();
+    /** The ids of batches whose new fields are on their way. Other writes to them wait, or those could end in a conflict after all. */
+    private final Map<String, CompletableFuture<Void>> reserved = new ConcurrentHashMap<>();
 
     /** Large batches have fewer threads than there are cores, and none of those of the small ones. */
     record Pools(Executor small, Executor large, Executor blocking) {}
@@ -71,7 +70,7 @@ final class ShardQueue {
     /** The future never fails. */
     CompletableFuture<ShardReply> handle(Envelope envelope) {
         CompletableFuture<ShardReply> reply = switch (envelope.request()) {
-            case ShardRequest.Writes writes -> write(envelope, writes, Map.of(), 0);
+            case ShardRequest.Writes writes -> write(envelope, writes);
             case ShardRequest.Reads reads -> inTurn(envelope, () -> primary.read(reads.operations()));
             case ShardRequest.AwaitVisible await -> primary.awaitVisible(await.seqNo(), await.publishNow());
             case ShardRequest.Refresh _ -> primary.refresh();
@@ -92,44 +91,55 @@ final class ShardQueue {
         turns.submit(pools.small(), primary::expire);
     }
 
-    private CompletableFuture<ShardReply> write(
-            Envelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed, int round) {
-        long arrivedMillis = scheduler.millis();
+    private CompletableFuture<ShardReply> write(Envelope envelope, ShardRequest.Writes writes) {
         return inTurn(envelope, () -> {
-            CompletableFuture<Void> room = primary.room();
-            if (room.isDone() || envelope.waitedMillis() > MAX_DELAY.toMillis())
-                return apply(envelope, writes, failed, round);
-            // It gives up its turn meanwhile, so that gets go on.
-            return room.thenCompose(
-                    _ -> write(envelope.afterWaiting(scheduler.millis() - arrivedMillis), writes, failed, round));
+            CompletableFuture<Void> ahead = reservationOf(writes);
+            if (ahead != null) return ahead.thenCompose(_ -> write(envelope, writes));
+            return switch (primary.write(writes, envelope.inDoubt(), Map.of())) {
+                case PrimaryShard.Turn.Answered answered -> answered.reply();
+                case PrimaryShard.Turn.NeedsMapping needed -> writeAfterMapping(envelope, writes, needed);
+            };
         });
     }
 
-    private CompletableFuture<ShardReply> apply(
-            Envelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed, int round)
-            throws IOException {
-        return switch (primary.write(writes, envelope.inDoubt(), failed)) {
-            case PrimaryShard.Turn.Answered answered -> answered.reply();
-            case PrimaryShard.Turn.NeedsMapping needed ->
-                learnMapping(needed.additions(), round).thenCompose(refused -> {
-                    Map<Integer, SluiceException> all = new HashMap<>(failed);
-                    all.putAll(refused);
-                    return write(envelope, writes, all, round + 1);
+    private @Nullable CompletableFuture<Void> reservationOf(ShardRequest.Writes writes) {
+        if (reserved.isEmpty()) return null;
+        for (Operation operation : writes.operations()) {
+            CompletableFuture<Void> ahead = reserved.get(operation.id());
+            if (ahead != null) return ahead;
+        }
+        return null;
+    }
+
+    private CompletableFuture<ShardReply> writeAfterMapping(
+            Envelope envelope, ShardRequest.Writes writes, PrimaryShard.Turn.NeedsMapping needed) {
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        writes.operations().forEach(operation -> reserved.put(operation.id(), over));
+        NewFields fields = new NewFields(mappings, scheduler);
+        return tryAgain(envelope, writes, fields, needed)
+                .whenComplete((_, _) -> {
+                    writes.operations().forEach(operation -> reserved.remove(operation.id()));
+                    over.complete(null);
+                })
+                .thenCompose(PrimaryShard.Turn.Answered::reply)
+                .handle((reply, failure) -> fields.amend(failure == null ? reply : ShardReply.of(failure)));
+    }
+
+    /** The batch has been let in once, so the queue's limits do not apply again. */
+    private CompletableFuture<PrimaryShard.Turn.Answered> tryAgain(
+            Envelope envelope, ShardRequest.Writes writes, NewFields fields, PrimaryShard.Turn.NeedsMapping needed) {
+        CompletableFuture<PrimaryShard.Turn> turn = new CompletableFuture<>();
+        return fields.learn(needed.additions())
+                .thenCompose(_ -> {
+                    submit(
+                            envelope,
+                            () -> complete(turn, () -> primary.write(writes, envelope.inDoubt(), fields.refused())));
+                    return turn;
+                })
+                .thenCompose(outcome -> switch (outcome) {
+                    case PrimaryShard.Turn.Answered answered -> CompletableFuture.completedFuture(answered);
+                    case PrimaryShard.Turn.NeedsMapping more -> tryAgain(envelope, writes, fields, more);
                 });
-        };
-    }
-
-    private CompletableFuture<Map<Integer, SluiceException>> learnMapping(
-            Map<Integer, ObjectNode> additions, int round) {
-        if (round == MAX_MAPPING_ROUNDS)
-            throw SluiceException.rejected("the index's mapping keeps changing, or the index is being deleted");
-        CompletableFuture<Map<Integer, SluiceException>> learned = additions.isEmpty()
-                ? mappings.catalog().refresh().thenApply(_ -> Map.of())
-                : mappings.extend(additions);
-        return scheduler.orTimeout(learned, MAPPING_TIMEOUT_MILLIS).exceptionally(failure -> {
-            throw SluiceException.rejected("the index's mapping could not be read or extended, so nothing was applied: "
-                    + Failures.unwrap(failure));
-        });
     }
 
     private CompletableFuture<ShardReply> inTurn(Envelope envelope, Callable<CompletableFuture<ShardReply>> work) {
@@ -141,13 +151,19 @@ final class ShardQueue {
         if (!queued.tryAcquire(cost))
             return CompletableFuture.completedFuture(new ShardReply.Refused(queued.refusal("the shard's queue")));
         CompletableFuture<CompletableFuture<ShardReply>> result = new CompletableFuture<>();
-        Executor pool = cost > InFlight.SMALL_REQUEST_BYTES ? pools.large() : pools.small();
-        turns.submit(pool, Duration.ofMillis(envelope.waitedMillis()), () -> {
+        submit(envelope, () -> {
             queued.release(cost);
             complete(result, work);
-            primary.relieveMemory();
         });
         return result.thenCompose(Function.identity());
+    }
+
+    private void submit(Envelope envelope, Runnable turn) {
+        Executor pool = envelope.request().costBytes() > InFlight.SMALL_REQUEST_BYTES ? pools.large() : pools.small();
+        turns.submit(pool, Duration.ofMillis(envelope.waitedMillis()), () -> {
+            turn.run();
+            primary.relieveMemory();
+        });
     }
 
     private CompletableFuture<ShardReply> merge(ShardRequest.Merge merge) {

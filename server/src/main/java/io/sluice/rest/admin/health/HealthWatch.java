@@ -15,6 +15,7 @@ public final class HealthWatch {
 
     private final CatalogService catalogs;
     private final ClusterAdmin admin;
+    private volatile boolean stopped;
 
     public HealthWatch(CatalogService catalogs, ClusterAdmin admin) {
         this.catalogs = catalogs;
@@ -31,6 +32,11 @@ public final class HealthWatch {
         Watch watch = new Watch(indices, goodEnough, timeout);
         watch.look();
         return watch.result;
+    }
+
+    /** Ends every wait with its next look, as if its time were up. */
+    public void stop() {
+        stopped = true;
     }
 
     private final class Watch {
@@ -56,7 +62,7 @@ public final class HealthWatch {
         private void judge(ClusterHealth health) {
             long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             long leftMillis = timeout.toMillis() - waitedMillis;
-            if (leftMillis <= 0 || goodEnough.test(health)) {
+            if (leftMillis <= 0 || stopped || goodEnough.test(health)) {
                 result.complete(health);
                 return;
             }

@@ -213,16 +213,6 @@ public record AliasChanges(List<Action> actions) {
     private static IndexMetadata withAliases(IndexMetadata index, ObjectNode aliases) {
         if (aliases.equals(index.aliases())) return index;
         CatalogEditor.changeable(index);
-        return new IndexMetadata(
-                index.name(),
-                index.uuid(),
-                index.createdMillis(),
-                index.shards(),
-                index.replicas(),
-                index.refreshMillis(),
-                index.settings(),
-                index.mappings(),
-                index.mappingVersion(),
-                aliases);
+        return index.withAliases(aliases);
     }
 }

@@ -15,7 +15,6 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.security.Role;
 import io.sluice.source.Wildcards;
-import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,19 +28,12 @@ public final class IndexEndpoints {
     private final CatalogEditor editor;
     private final IndexLifecycle lifecycle;
     private final Schemas schemas;
-    private final RuleChanges rules;
 
-    public IndexEndpoints(
-            IndexResolver resolver,
-            CatalogEditor editor,
-            IndexLifecycle lifecycle,
-            Schemas schemas,
-            WriteRouter writes) {
+    public IndexEndpoints(IndexResolver resolver, CatalogEditor editor, IndexLifecycle lifecycle, Schemas schemas) {
         this.resolver = resolver;
         this.editor = editor;
         this.lifecycle = lifecycle;
         this.schemas = schemas;
-        this.rules = new RuleChanges(resolver, editor, schemas, writes);
     }
 
     public List<Route> routes() {
@@ -173,7 +165,7 @@ public final class IndexEndpoints {
                 .andClosed()
                 .withOptions(request);
         boolean writeIndexOnly = request.flag("write_index_only", false);
-        return rules.edit(request, catalog -> {
+        return editor.edit(request, catalog -> {
             List<IndexMetadata> indices = writeIndexOnly
                     ? expression.parts().stream()
                             .map(name -> IndexResolver.forWrite(catalog, name).index())
@@ -196,7 +188,7 @@ public final class IndexEndpoints {
         IndexExpression expression = IndexExpression.openOrClosed(request);
         boolean preserveExisting = request.flag("preserve_existing", false);
         boolean setsBlock = changes.values().containsKey(Setting.READ_ONLY);
-        return rules.edit(
+        return editor.edit(
                 request,
                 catalog -> CatalogEditor.changeEach(
                         catalog,

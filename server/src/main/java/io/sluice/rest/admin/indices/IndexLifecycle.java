@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterView;
-import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexCreator;
@@ -83,17 +82,14 @@ public final class IndexLifecycle implements IndexCreator {
     }
 
     @Override
-    public CompletableFuture<IndexTarget> forWriteOrCreate(String name) {
-        return resolver.forWrite(name).exceptionallyCompose(failure -> {
-            if (!hasType(failure, SluiceException.INDEX_NOT_FOUND)) return CompletableFuture.failedFuture(failure);
-            return createOnce(name)
-                    .handle((_, refusal) -> refusal)
-                    .thenCompose(refusal ->
-                            // Another node may have won the race with an index or an alias, and either will do.
-                            resolver.forWrite(name)
-                                    .exceptionallyCompose(again ->
-                                            CompletableFuture.failedFuture(refusal == null ? again : refusal)));
-        });
+    public CompletableFuture<IndexTarget> createForWrite(String name) {
+        return createOnce(name)
+                .handle((_, refusal) -> refusal)
+                .thenCompose(refusal ->
+                        // Another node may have won the race with an index or an alias, and either will do.
+                        resolver.forWrite(name)
+                                .exceptionallyCompose(
+                                        again -> CompletableFuture.failedFuture(refusal == null ? again : refusal)));
     }
 
     /** Writes that arrive together share one creation. */
@@ -106,11 +102,6 @@ public final class IndexLifecycle implements IndexCreator {
                 name,
                 _ -> create(name, Json.object(), "1", CatalogEditor.DEFAULT_TIMEOUT, CatalogEditor.DEFAULT_TIMEOUT));
         return creation.whenComplete((_, _) -> autoCreations.remove(name, creation));
-    }
-
-    private static boolean hasType(Throwable failure, String type) {
-        return Failures.unwrap(failure) instanceof SluiceException known
-                && known.type().equals(type);
     }
 
     static ObjectNode untyped(ObjectNode mappings) {

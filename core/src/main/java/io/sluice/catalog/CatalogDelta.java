@@ -1,0 +1,59 @@
+package io.sluice.catalog;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * What one write of the catalog changed, as the other nodes are told of it. It carries the new definitions, so that they
+ * need not ask the store.
+ *
+ * @param changed the new catalog, with only those indices that differ
+ * @param removed the names that it no longer has
+ */
+record CatalogDelta(long baseVersion, Catalog changed, List<String> removed) {
+    static CatalogDelta between(Catalog base, Catalog next) {
+        List<IndexMetadata> differing = new ArrayList<>();
+        for (IndexMetadata index : next.indices().values()) {
+            IndexMetadata old = base.byUuid(index.uuid());
+            if (old == null || !old.definition().equals(index.definition())) differing.add(index);
+            else if (!old.equals(index))
+                differing.add(index.with(index.definition().reference()));
+        }
+        return new CatalogDelta(
+                base.version(),
+                next.withIndices(differing),
+                base.indices().keySet().stream()
+                        .filter(name -> !next.indices().containsKey(name))
+                        .toList());
+    }
+
+    /** The base must have {@link #baseVersion}. */
+    Catalog applyTo(Catalog base) {
+        Map<String, IndexMetadata> indices = new TreeMap<>(base.indices());
+        removed.forEach(indices::remove);
+        changed.indices()
+                .forEach((name, index) -> indices.put(
+                        name,
+                        index.definition().isReference()
+                                ? index.with(Objects.requireNonNull(base.byUuid(index.uuid()))
+                                        .definition())
+                                : index));
+        return changed.withIndices(indices.values());
+    }
+
+    byte[] toBytes() {
+        Encoder out = new Encoder().number(baseVersion);
+        changed.writeTo(out);
+        return out.strings(removed).toBytes();
+    }
+
+    static CatalogDelta fromBytes(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new CatalogDelta(in.number(), Catalog.readFrom(in), in.strings());
+    }
+}

@@ -1,0 +1,76 @@
+package io.sluice.catalog;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.error.SluiceException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that were waiting on one node, which go into the bucket with one write. Each can be refused alone. */
+final class ChangeBatch {
+    private final List<Change> changes = new ArrayList<>();
+
+    private static final class Change {
+        final UnaryOperator<Catalog> function;
+        final CompletableFuture<CatalogDelta> outcome = new CompletableFuture<>();
+
+        @Nullable
+        RuntimeException refusal;
+
+        Change(UnaryOperator<Catalog> function) {
+            this.function = function;
+        }
+    }
+
+    int size() {
+        return changes.size();
+    }
+
+    CompletableFuture<CatalogDelta> add(UnaryOperator<Catalog> function) {
+        changes.add(new Change(function));
+        return changes.getLast().outcome;
+    }
+
+    /** Applies them in order. It may run again on a newer catalog, and the last run's refusals count. */
+    Catalog applyTo(Catalog stored) {
+        Catalog catalog = stored;
+        for (Change change : changes) {
+            try {
+                catalog = requireReadable(catalog, change.function.apply(catalog));
+                change.refusal = null;
+            } catch (RuntimeException e) {
+                change.refusal = e;
+            }
+        }
+        return catalog;
+    }
+
+    /** A refusal may rest on an earlier change of the batch, so it holds only once that is stored. */
+    void onStored(CatalogDelta delta) {
+        for (Change change : changes) {
+            if (change.refusal == null) change.outcome.complete(delta);
+            else change.outcome.completeExceptionally(change.refusal);
+        }
+    }
+
+    void fail(RuntimeException cause) {
+        changes.forEach(change -> change.outcome.completeExceptionally(cause));
+    }
+
+    /** What nodes cannot read back, such as JSON that is nested too deeply, would stop the whole cluster. */
+    private static Catalog requireReadable(Catalog before, Catalog after) {
+        try {
+            Catalog read = CatalogDelta.fromBytes(
+                            CatalogDelta.between(before, after).toBytes())
+                    .changed();
+            for (IndexMetadata index : read.indices().values()) {
+                if (!index.definition().isReference()) index.mappings();
+            }
+            return after;
+        } catch (CorruptDataException e) {
+            throw SluiceException.illegalArgument("the change cannot be stored: " + e.getMessage());
+        }
+    }
+}

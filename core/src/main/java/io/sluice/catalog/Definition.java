@@ -1,0 +1,127 @@
+package io.sluice.catalog;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.format.Envelope;
+import io.sluice.json.Json;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of an index's settings and mapping. It never changes, and has an object of its own in the bucket. The
+ * mapping is kept as text, since a node compiles only those of the indices that it works on.
+ */
+public final class Definition {
+    private final Id id;
+    private final @Nullable Content content;
+
+    /**
+     * Names a definition among those of its index.
+     *
+     * @param version rises with every change to the index's settings or mapping
+     * @param tag drawn when it is uploaded, since racing changes have the same version. Until then it is 0.
+     */
+    public record Id(long version, long tag) {
+        public static Id readFrom(Decoder in) {
+            return new Id(in.number(), in.fixedLong());
+        }
+
+        public void writeTo(Encoder out) {
+            out.number(version).fixedLong(tag);
+        }
+    }
+
+    private record Content(ObjectNode settings, String mappings) {}
+
+    private Definition(Id id, @Nullable Content content) {
+        this.id = id;
+        this.content = content;
+    }
+
+    /** One that is not in the bucket yet. The settings are shared from here on, and must not be changed. */
+    public Definition(long version, ObjectNode settings, ObjectNode mappings) {
+        this(new Id(version, 0), new Content(settings, mappings.toString()));
+    }
+
+    public Id id() {
+        return id;
+    }
+
+    public ObjectNode settings() {
+        return content().settings();
+    }
+
+    /** Parses it anew for each call. */
+    public ObjectNode mappings() {
+        return parse(content().mappings());
+    }
+
+    boolean isUploaded() {
+        return id.tag() != 0;
+    }
+
+    Definition tagged(long tag) {
+        return new Definition(new Id(id.version(), tag), content);
+    }
+
+    /** The id alone, which is all that the catalog's object holds. */
+    Definition reference() {
+        return new Definition(id, null);
+    }
+
+    boolean isReference() {
+        return content == null;
+    }
+
+    public byte[] encode() {
+        return Envelope.DEFINITION.wrap(this::writeTo);
+    }
+
+    public static Definition decode(byte[] bytes) {
+        Definition stored = readFrom(Envelope.DEFINITION.unwrap(bytes));
+        if (stored.isReference()) throw new CorruptDataException("the definition is empty");
+        return stored;
+    }
+
+    static Definition readFrom(Decoder in) {
+        return new Definition(Id.readFrom(in), in.optional(_ -> new Content(parse(in.string()), in.string())));
+    }
+
+    void writeTo(Encoder out) {
+        id.writeTo(out);
+        out.optional(
+                content, (whole, _) -> out.string(whole.settings().toString()).string(whole.mappings()));
+    }
+
+    static ObjectNode parse(String json) {
+        try {
+            if (Json.MAPPER.readTree(json) instanceof ObjectNode object) return object;
+        } catch (IOException e) {
+            throw new CorruptDataException("the catalog is not readable: " + Json.complaint(e));
+        }
+        throw new CorruptDataException("the catalog holds values that no release writes");
+    }
+
+    private Content content() {
+        return Objects.requireNonNull(content, "only the definition's id was read");
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other == this
+                || (other instanceof Definition that && id.equals(that.id) && Objects.equals(content, that.content));
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return id.toString();
+    }
+}

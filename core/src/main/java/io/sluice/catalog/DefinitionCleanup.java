@@ -1,0 +1,104 @@
+package io.sluice.catalog;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.error.SluiceException;
+import io.sluice.format.Extent;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.Manifest;
+import io.sluice.format.Owner;
+import io.sluice.format.Pointer;
+import io.sluice.format.Stored;
+import io.sluice.id.ShardId;
+import io.sluice.runtime.Fibers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the definitions that neither the catalog nor a log can name again. A shard's records never use an older version
+ * than its latest checkpoint, so the checkpoints tell which are past. Any number may run at once. For fibers only.
+ */
+public final class DefinitionCleanup {
+    private static final Logger LOG = LoggerFactory.getLogger(DefinitionCleanup.class);
+
+    private final Fibers fibers;
+    private final Requests requests;
+    private final CatalogService catalogs;
+    /** What was unused at the last sweep. Waiting one more spares a node that has only just read the catalog, or a change under way. */
+    private Set<String> suspects = Set.of();
+
+    public DefinitionCleanup(Fibers fibers, Bucket bucket, CatalogService catalogs) {
+        this.fibers = fibers;
+        this.requests = bucket.requests(Priority.CLEANUP, () -> true);
+        this.catalogs = catalogs;
+    }
+
+    public void sweep() {
+        try {
+            List<String> unused = unused(requests.list(Keys.DEFINITIONS), catalogs.current());
+            List<String> due = unused.stream().filter(suspects::contains).toList();
+            suspects = Set.copyOf(unused);
+            if (due.isEmpty()) return;
+            // An upload that the catalog does not name yet could still enter it, until the fence has risen.
+            fibers.await(catalogs.update(Catalog::withFenceRaised));
+            requests.delete(unused(due, catalogs.current()));
+        } catch (CorruptDataException | BlobException | SluiceException e) {
+            LOG.warn("the cleanup of mappings stopped early: {}", e.getMessage());
+        }
+    }
+
+    private List<String> unused(List<String> keys, Catalog catalog) {
+        Map<String, Long> oldestInLogs = new HashMap<>();
+        Map<String, Head> heads = new HashMap<>();
+        List<String> unused = new ArrayList<>();
+        for (String key : keys) {
+            Keys.DefinitionKey stored = Keys.parseDefinitionKey(key);
+            if (stored == null) continue;
+            IndexMetadata index = catalog.byUuid(stored.indexUuid());
+            boolean used = index != null
+                    && (stored.version() >= index.mappingVersion()
+                            ? new Definition.Id(stored.version(), stored.tag())
+                                    .equals(index.definition().id())
+                            : stored.version()
+                                    >= oldestInLogs.computeIfAbsent(index.uuid(), _ -> oldestInLogs(index, heads)));
+            if (!used) unused.add(key);
+        }
+        return unused;
+    }
+
+    private long oldestInLogs(IndexMetadata index, Map<String, Head> heads) {
+        return index.shardIds().stream()
+                .mapToLong(shard -> publishedVersion(shard, heads))
+                .min()
+                .orElseThrow();
+    }
+
+    /** A head that was read earlier can only give a lower version. So does 0, for a manifest that is gone by now. */
+    private long publishedVersion(ShardId shard, Map<String, Head> heads) {
+        Stored<Owner> stored = Stored.owner(requests, shard);
+        if (stored == null || stored.value().isTombstone()) return 0;
+        Owner owner = stored.value();
+        Head head = heads.computeIfAbsent(
+                owner.writer(), writer -> Stored.head(requests, writer).value());
+        Head.Entry entry = head.entry(shard, owner.term());
+        Pointer checkpoint = entry == null ? owner.base().checkpoint() : entry.checkpoint();
+        if (checkpoint == null) return 0;
+        Extent place = checkpoint.manifest();
+        try {
+            return Manifest.decode(requests.read(place.key(), place.offset(), checkpoint.manifestLength()))
+                    .mappingVersion();
+        } catch (BlobException e) {
+            if (e.kind() == BlobException.Kind.NOT_FOUND) return 0;
+            throw e;
+        }
+    }
+}

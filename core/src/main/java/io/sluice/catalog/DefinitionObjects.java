@@ -1,0 +1,83 @@
+package io.sluice.catalog;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.runtime.Fibers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and uploads definitions, for one read or one change of the catalog. For fibers only. */
+final class DefinitionObjects {
+    private static final int AT_ONCE = 32;
+
+    private final Fibers fibers;
+    private final Requests requests;
+    /** A change that loses a race is tried again, and its uploads are good for as long as the fence stays. */
+    private final Map<Draft, Definition> uploaded = new HashMap<>();
+
+    private record Draft(long fence, String indexUuid, Definition definition) {}
+
+    DefinitionObjects(Fibers fibers, Requests requests) {
+        this.fibers = fibers;
+        this.requests = requests;
+    }
+
+    /** Null if it is not in the bucket. */
+    @Nullable
+    Definition read(String indexUuid, Definition.Id id) {
+        String key = key(indexUuid, id);
+        BlobStore.Blob blob = requests.get(key);
+        if (blob == null) return null;
+        Definition definition = fibers.call(() -> Definition.decode(blob.bytes()));
+        if (!definition.id().equals(id)) throw new CorruptDataException(key + " holds " + definition.id());
+        return definition;
+    }
+
+    /** The catalog with whole definitions in place of their ids. Those that {@code known} has are not read again. */
+    Catalog fill(Catalog stored, Catalog known) {
+        Catalog partly = stored.withDefinitions(index -> {
+            IndexMetadata old = known.byUuid(index.uuid());
+            Definition named = index.definition();
+            return old != null && old.definition().id().equals(named.id()) ? old.definition() : named;
+        });
+        return replace(partly, Definition::isReference, index -> {
+            Definition found = read(index.uuid(), index.definition().id());
+            if (found != null) return found;
+            throw new CorruptDataException(key(index.uuid(), index.definition().id()) + " is missing from the bucket");
+        });
+    }
+
+    /** The catalog with its new definitions in the bucket, and tagged. */
+    Catalog upload(Catalog changed) {
+        return replace(changed, definition -> !definition.isUploaded(), index -> {
+            Draft draft = new Draft(changed.fence(), index.uuid(), index.definition());
+            Definition earlier = uploaded.get(draft);
+            if (earlier != null) return earlier;
+            Definition tagged = index.definition().tagged(fibers.random().nextLong(1, Long.MAX_VALUE));
+            requests.putWhole(key(index.uuid(), tagged.id()), BlobStore.Body.of(fibers.call(tagged::encode)));
+            uploaded.put(draft, tagged);
+            return tagged;
+        });
+    }
+
+    private Catalog replace(Catalog catalog, Predicate<Definition> due, Function<IndexMetadata, Definition> request) {
+        List<IndexMetadata> indices = catalog.indices().values().stream()
+                .filter(index -> due.test(index.definition()))
+                .toList();
+        if (indices.isEmpty()) return catalog;
+        List<IndexMetadata> all = new ArrayList<>(catalog.indices().values());
+        all.addAll(fibers.map(indices, AT_ONCE, index -> index.with(request.apply(index))));
+        return catalog.withIndices(all);
+    }
+
+    static String key(String indexUuid, Definition.Id id) {
+        return Keys.definition(indexUuid, id.version(), id.tag());
+    }
+}

@@ -1,0 +1,42 @@
+package io.sluice.rest.document;
+
+import io.sluice.error.SluiceException;
+import io.sluice.rest.IndexCreator;
+import io.sluice.rest.IndexTarget;
+import io.sluice.write.Outcome;
+import io.sluice.write.primary.EmptyIndex;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** One request's writes to an index that does not exist. A 4xx says that nothing was changed, so it creates no index. */
+record FirstWrites(String name, List<WriteRequest> writes) {
+    /** Creates the index if it would take one of the writes. If not, each gets the answer that it would have given. */
+    CompletableFuture<IndexTarget> create(IndexCreator creator) {
+        List<Outcome> refusals = new ArrayList<>();
+        List<WriteRequest> creating =
+                writes.stream().filter(WriteRequest::createsIndex).toList();
+        for (WriteRequest write : creating) {
+            Outcome refusal = EmptyIndex.refusalOf(write.operation(Objects.requireNonNull(write.id), null));
+            if (refusal == null) return creator.createForWrite(name);
+            refusals.add(refusal);
+        }
+        for (int i = 0; i < refusals.size(); i++) creating.get(i).outcome = refusals.get(i);
+        return CompletableFuture.failedFuture(SluiceException.indexNotFound(name));
+    }
+
+    /** Leaves the outcome open where overload refused all the writes after their index was created. */
+    void amend() {
+        if (writes.stream().anyMatch(write -> write.outcome instanceof Outcome.Written)) return;
+        for (WriteRequest write : writes) {
+            if (write.item != null && write.outcome instanceof Outcome.Failed failed && failed.isRefusal()) {
+                write.outcome = new Outcome.Failed(new SluiceException(
+                        503,
+                        "unavailable_shards_exception",
+                        "the write is unfinished: [" + name + "] was created, and then "
+                                + failed.cause().reason()));
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package io.sluice.write.primary;
+
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** What a new index with the default settings would make of a write, so that none is created only to refuse it. */
+public final class EmptyIndex {
+    private static final Schema SCHEMA = Schema.of(Json.object(), Json.object());
+
+    private EmptyIndex() {}
+
+    /** Null if it would take the write. */
+    public static @Nullable Outcome refusalOf(Operation operation) {
+        return Decision.of(operation, null, SCHEMA) instanceof Decision.Answer answer ? answer.outcome() : null;
+    }
+}

@@ -1,0 +1,91 @@
+package io.sluice.write.primary;
+
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.runtime.Scheduler;
+import io.sluice.write.Outcome;
+import io.sluice.write.message.ShardReply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One batch's way through the catalog. A field cannot be taken back, and a 4xx says that nothing was changed, so a write
+ * whose fields are stored is past being refused. One thread at a time works on it.
+ */
+final class NewFields {
+    private static final int MAX_ROUNDS = 8;
+    private static final long TIMEOUT_MILLIS = 10_000;
+
+    private final Mappings mappings;
+    private final Scheduler scheduler;
+    private final Set<Integer> added = new HashSet<>();
+    private final Map<Integer, SluiceException> refused = new HashMap<>();
+    private int rounds;
+
+    NewFields(Mappings mappings, Scheduler scheduler) {
+        this.mappings = mappings;
+        this.scheduler = scheduler;
+    }
+
+    /** The positions of the writes whose fields the mapping would not take. */
+    Map<Integer, SluiceException> refused() {
+        return refused;
+    }
+
+    /** Stores the fields, or if there are none, reads a newer catalog. It fails with a 429 only if it has stored nothing. */
+    CompletableFuture<Void> learn(Map<Integer, Decision.NeedsMapping> needs) {
+        if (rounds++ == MAX_ROUNDS) {
+            return CompletableFuture.failedFuture(
+                    SluiceException.rejected("the index's mapping keeps changing, or the index is being deleted"));
+        }
+        if (needs.isEmpty()) {
+            return scheduler
+                    .orTimeout(mappings.refresh().thenAccept(_ -> {}), TIMEOUT_MILLIS)
+                    .exceptionally(failure -> {
+                        throw SluiceException.rejected("the index's mapping could not be read, so nothing was applied: "
+                                + Failures.unwrap(failure));
+                    });
+        }
+        return scheduler
+                .orTimeout(mappings.extend(needs), TIMEOUT_MILLIS)
+                .exceptionally(failure -> {
+                    if (Failures.unwrap(failure) instanceof SluiceException known) throw known;
+                    throw unfinished("the blob store has not confirmed its new fields");
+                })
+                .thenAccept(outcome -> {
+                    added.addAll(outcome.added());
+                    refused.putAll(outcome.refused());
+                });
+    }
+
+    /** The reply, with an open outcome in place of each refusal that would be untrue. */
+    ShardReply amend(ShardReply reply) {
+        if (added.isEmpty()) return reply;
+        return switch (reply) {
+            case ShardReply.Refused refusal -> new ShardReply.Unknown(refusal.reason());
+            case ShardReply.NotHere _ -> new ShardReply.Unknown("the primary changed while it stored new fields");
+            case ShardReply.Done done -> {
+                List<Outcome> outcomes = new ArrayList<>(done.outcomes());
+                for (int position : added) {
+                    if (outcomes.get(position) instanceof Outcome.Failed(SluiceException cause)) {
+                        outcomes.set(
+                                position,
+                                new Outcome.Failed(unfinished(
+                                        "its new fields were added to the mapping, and then " + cause.reason())));
+                    }
+                }
+                yield new ShardReply.Done(outcomes, done.maxSeqNo());
+            }
+            case ShardReply.Counted _, ShardReply.Unknown _ -> reply;
+        };
+    }
+
+    private static SluiceException unfinished(String why) {
+        return new SluiceException(503, "unavailable_shards_exception", "the write is unfinished: " + why);
+    }
+}
