@@ -8,6 +8,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} gets no answer from the blob store"
           runbook: docs/runbook.md#the-store-is-down
+      - alert: SluiceNodeProblem
+        expr: max by (job, instance) (sluice_node_problems) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot do part of its work; the cluster's health says why"
+          runbook: docs/runbook.md#health-lists-a-problem
       - alert: SluiceCopiesRefusing
         expr: sum by (job, index) (sluice_copies_refusing) > 0
         for: 30s

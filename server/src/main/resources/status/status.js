@@ -152,6 +152,7 @@ function drawWorst(copies) {
 
 function nodeState(node) {
   if (!node.answers) return marked("missing", "no answer");
+  if (node.problems.length > 0) return marked("refusing", node.problems.join(". "));
   if (node.store_failing_millis > 3000) return marked("refusing", "cannot reach the store");
   if (node.draining) return marked("loading", "draining");
   return marked("fresh", node.name === cluster.controller ? "controller" : "up");

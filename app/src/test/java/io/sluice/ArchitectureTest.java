@@ -36,6 +36,7 @@ final class ArchitectureTest {
             entry("format", "blob shard"),
             entry("catalog", "blob format runtime shard transport"),
             entry("cluster", "catalog transport"),
+            entry("probe", "blob cluster format runtime transport"),
             entry("control", "catalog cluster coordinator security transport"),
             entry("coordinator", "cluster security transport"),
             entry("replication", "blob cluster format runtime shard transport"),

@@ -33,6 +33,7 @@ public final class Membership implements Election, AutoCloseable {
 
     private final String connectString;
     private final @Nullable Security security;
+    private final String cluster;
     private final Registration self;
     private final Runnable onChange;
     private final Thread thread =
@@ -50,13 +51,16 @@ public final class Membership implements Election, AutoCloseable {
     private @Nullable Registration rival;
     private long rivalSinceNanos;
     private boolean rivalReported;
+    private boolean mixUpReported;
     private long checkedAtNanos;
 
     /** The listener runs when {@link #leads} or {@link #registered} may have changed, and must not block. */
-    public Membership(String connectString, @Nullable Security security, Registration self, Runnable onChange) {
+    public Membership(
+            String connectString, @Nullable Security security, String cluster, Registration self, Runnable onChange) {
         for (String address : connectString.split(",", -1)) HostAndPort.parse(address);
         this.connectString = connectString;
         this.security = security;
+        this.cluster = cluster;
         this.self = self;
         this.onChange = onChange;
     }
@@ -64,7 +68,7 @@ public final class Membership implements Election, AutoCloseable {
     /**
      * Returns once this node is registered, or after a few seconds if the coordinator cannot be reached; it keeps trying.
      *
-     * @throws IllegalStateException if a live node has this one's name
+     * @throws IllegalStateException if a live node has this one's name, or the live nodes use another bucket
      */
     public void start() {
         session = open();
@@ -161,7 +165,7 @@ public final class Membership implements Election, AutoCloseable {
                 current.evictLeadersWhile(Membership::refuses);
             } else if (System.nanoTime() - checkedAtNanos > CHECK_EVERY_NANOS) {
                 checkedAtNanos = System.nanoTime();
-                if (!current.entriesAreIntact()) return false;
+                if (!current.entriesAreIntact() || current.clusterOutvoting(cluster, false) != null) return false;
             }
             current.watchNodesWhileLeading();
         } catch (Exception e) {
@@ -172,6 +176,14 @@ public final class Membership implements Election, AutoCloseable {
 
     private void join(Session current) throws Exception {
         if (started.isDone()) refilledAtNanos = System.nanoTime() + REFILL_NANOS;
+        String other = current.clusterOutvoting(cluster, !everJoined);
+        if (other != null) {
+            String problem = ClusterClaims.mixUp(other, "holds cluster " + cluster);
+            if (!started.completeExceptionally(new IllegalStateException(problem)) && !mixUpReported)
+                LOG.error(problem);
+            mixUpReported = true;
+            return;
+        }
         Registration holder = current.join(this::mayDisplace);
         if (holder == null) {
             LOG.info("registered with the coordinator as [{}]", self.name());

@@ -44,11 +44,21 @@ final class Session implements AutoCloseable {
     private volatile @Nullable LeaderLatch latch;
     private volatile @Nullable Map<String, Registration> registered;
     private @Nullable CuratorCache watcher;
+    private boolean claimed;
 
     Session(String connectString, @Nullable Security security, Registration self, Runnable onChange) {
         this.self = self;
         this.onChange = onChange;
-        this.client = CuratorFrameworkFactory.builder()
+        this.client = newClient(connectString, security);
+        client.getConnectionStateListenable().addListener((_, state) -> {
+            if (state == ConnectionState.LOST) lost = true;
+            onChange.run();
+        });
+        client.start();
+    }
+
+    static CuratorFramework newClient(String connectString, @Nullable Security security) {
+        return CuratorFrameworkFactory.builder()
                 .connectString(connectString)
                 .sessionTimeoutMs((int) TIMEOUT.toMillis())
                 .connectionTimeoutMs((int) TIMEOUT.toMillis() / 2)
@@ -58,11 +68,14 @@ final class Session implements AutoCloseable {
                 .ensembleTracker(false)
                 .zkClientConfig(clientConfig(security))
                 .build();
-        client.getConnectionStateListenable().addListener((_, state) -> {
-            if (state == ConnectionState.LOST) lost = true;
-            onChange.run();
-        });
-        client.start();
+    }
+
+    /** See {@link ClusterClaims#outvoting}. */
+    @Nullable
+    String clusterOutvoting(String own, boolean newcomer) throws Exception {
+        if (!claimed) ClusterClaims.claim(client, own);
+        claimed = true;
+        return ClusterClaims.outvoting(client, own, newcomer);
     }
 
     boolean isConnected() {

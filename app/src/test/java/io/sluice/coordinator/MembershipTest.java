@@ -120,7 +120,7 @@ class MembershipTest {
 
     private Membership node(String name, int port, long incarnation) {
         var self = new Registration(name, "", "", "127.0.0.1:" + port, incarnation);
-        Membership membership = new Membership("127.0.0.1:" + ports.first(), security, self, () -> {});
+        Membership membership = new Membership("127.0.0.1:" + ports.first(), security, "cluster", self, () -> {});
         open.add(membership);
         membership.start();
         return membership;

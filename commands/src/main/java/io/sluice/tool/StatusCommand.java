@@ -67,7 +67,12 @@ public final class StatusCommand implements Callable<Integer> {
         double share = node.path("request_share").asDouble();
         return List.of(
                 name,
-                node.path("store_failing_millis").asLong() > HEALTHY_LAG_MILLIS ? "cannot reach the store" : state,
+                node.path("problems")
+                        .path(0)
+                        .asText(
+                                node.path("store_failing_millis").asLong() > HEALTHY_LAG_MILLIS
+                                        ? "cannot reach the store"
+                                        : state),
                 zone,
                 node.path("primaries"),
                 node.path("copies"),

@@ -11,8 +11,10 @@ public final class BlobException extends RuntimeException {
         CONDITION_FAILED,
         /** 503 SlowDown: this request changed nothing. */
         THROTTLED,
-        /** Any other 4xx but 409, such as bad credentials or a missing bucket. It changed nothing. */
+        /** A 501, or any other 4xx but 409, such as bad credentials or a missing bucket. It changed nothing. */
         REFUSED,
+        /** The body did not arrive with its checksum: this request changed nothing. */
+        DAMAGED,
         /** The local disk failed while the body was read or written. */
         LOCAL,
         /** A timeout, closed connection, cut body, 409 or 5xx. A write may have landed, or may land later. */

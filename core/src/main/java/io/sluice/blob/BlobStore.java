@@ -1,5 +1,6 @@
 package io.sluice.blob;
 
+import io.sluice.binary.Crc32c;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,7 +21,7 @@ public interface BlobStore {
     /** Streams a range into the sink, on a thread that may block. After a failure the sink holds a prefix. */
     CompletableFuture<Void> read(String key, long offset, long length, Sink sink);
 
-    /** Returns the new ETag. */
+    /** Returns the new ETag. The store checks the body against its {@link Body#checksum}, as it does a part's. */
     CompletableFuture<String> put(String key, Body body, Condition condition);
 
     /** Up to 1,000 keys. Missing keys count as deleted; a failure of any one key fails the call. */
@@ -32,15 +33,20 @@ public interface BlobStore {
     /** Returns the upload's id. */
     CompletableFuture<String> startUpload(String key);
 
-    /** Parts count from 1. Returns the part's ETag. */
+    /** Parts count from 1. Returns a receipt, which only {@link #completeUpload} can read. */
     CompletableFuture<String> uploadPart(Upload upload, int partNumber, Body body);
 
-    CompletableFuture<Void> completeUpload(Upload upload, List<String> partEtags);
+    CompletableFuture<Void> completeUpload(Upload upload, List<String> receipts);
 
     CompletableFuture<Void> abortUpload(Upload upload);
 
     /** Up to 1,000 unfinished uploads in the whole bucket. */
     CompletableFuture<List<Upload>> listUploads();
+
+    /** Whether the store would keep this object's bytes if it were replaced or deleted. */
+    default CompletableFuture<Boolean> keepsVersionsOf(String key) {
+        return CompletableFuture.completedFuture(false);
+    }
 
     record Blob(byte[] bytes, String etag) {}
 
@@ -69,6 +75,11 @@ public interface BlobStore {
 
         InputStream open() throws IOException;
 
+        /** The CRC-32C that its bytes should have. It may block. */
+        default int checksum() throws IOException {
+            return Crc32c.of(open());
+        }
+
         static Body of(byte[] bytes) {
             return new Body() {
                 @Override
@@ -79,6 +90,11 @@ public interface BlobStore {
                 @Override
                 public InputStream open() {
                     return new ByteArrayInputStream(bytes);
+                }
+
+                @Override
+                public int checksum() {
+                    return Crc32c.of(bytes);
                 }
             };
         }

@@ -30,7 +30,7 @@ public final class Bucket {
         BlobStore store = clients.apply(priority);
         return new Requests(
                 fibers,
-                new Sender(fibers, store, budget, health, priority, jobs.incrementAndGet(), wanted),
+                new Sender(fibers, store, budget, health, priority, jobs.incrementAndGet(), wanted, GiveUp.NEVER),
                 partBytes,
                 null);
     }

@@ -1,5 +1,6 @@
 package io.sluice.blob;
 
+import io.sluice.binary.Crc32c;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,8 +8,12 @@ import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** An upload made of pieces that are read only while it is sent, so that no file sits in the heap. */
+/**
+ * An upload made of pieces that are read only while it is sent, so that no file sits in the heap. Its checksum comes
+ * from those that the pieces got when they were made, so the store finds damage done at any time since.
+ */
 public final class Concatenation implements BlobStore.Body {
     /** Opens a range of one piece. */
     @FunctionalInterface
@@ -16,22 +21,32 @@ public final class Concatenation implements BlobStore.Body {
         InputStream open(long offset, long length) throws IOException;
     }
 
-    private record Piece(Source source, long offset, long length) {}
+    /** @param checksum null for a range of what was added */
+    private record Piece(
+            Source source,
+            long offset,
+            long length,
+            @Nullable Integer checksum) {}
 
     private final List<Piece> pieces = new ArrayList<>();
     private long length;
+    private volatile @Nullable Integer checksum;
 
     /** Returns the offset at which the piece starts. */
-    public long add(Source source, long pieceLength) {
-        return add(new Piece(source, 0, pieceLength));
+    public long add(Source source, long pieceLength, int pieceChecksum) {
+        return add(new Piece(source, 0, pieceLength, pieceChecksum));
     }
 
     public long add(byte[] bytes) {
-        return add((offset, count) -> new ByteArrayInputStream(bytes, (int) offset, (int) count), bytes.length);
+        return add(
+                (offset, count) -> new ByteArrayInputStream(bytes, (int) offset, (int) count),
+                bytes.length,
+                Crc32c.of(bytes));
     }
 
     private long add(Piece piece) {
         pieces.add(piece);
+        checksum = null;
         length += piece.length();
         return length - piece.length();
     }
@@ -42,10 +57,34 @@ public final class Concatenation implements BlobStore.Body {
         for (Piece piece : pieces) {
             long from = Math.max(offset, start);
             long to = Math.min(offset + count, start + piece.length());
-            if (from < to) range.add(new Piece(piece.source(), piece.offset() + from - start, to - from));
+            if (to - from == piece.length()) range.add(piece);
+            else if (from < to) range.add(new Piece(piece.source(), piece.offset() + from - start, to - from, null));
             start += piece.length();
         }
         return range;
+    }
+
+    /** It reads only the pieces that are ranges, and only the first time. */
+    @Override
+    public int checksum() throws IOException {
+        Integer known = checksum;
+        if (known != null) return known;
+        int joined = 0;
+        for (Piece piece : pieces) {
+            int next = piece.checksum() != null
+                    ? piece.checksum()
+                    : Crc32c.of(piece.source().open(piece.offset(), piece.length()));
+            joined = Crc32c.join(joined, next, piece.length());
+        }
+        checksum = joined;
+        return joined;
+    }
+
+    /** Whether these ranges, as they were read, add up to what this should hold. */
+    boolean isJoinOf(List<Concatenation> ranges) throws IOException {
+        int joined = 0;
+        for (Concatenation range : ranges) joined = Crc32c.join(joined, range.checksum(), range.length());
+        return joined == checksum();
     }
 
     @Override

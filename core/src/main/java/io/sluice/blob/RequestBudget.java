@@ -19,6 +19,10 @@ public final class RequestBudget {
 
     /** Background work gets a request this often even with no share left, so that it always ends. */
     private static final long STARVATION_MILLIS = 1_000;
+    /** After a 503, merges and cleanup leave the cap to the urgent requests that were refused too. */
+    private static final long QUIET_MILLIS = 1_000;
+
+    private static final long LONGEST_QUIET_MILLIS = 10_000;
 
     /** The oldest job goes first, so that several large transfers end one after another and not all at the end. */
     private record Waiter(long job, long arrival, Signal turn) {
@@ -36,6 +40,7 @@ public final class RequestBudget {
     private long refilledAt;
     private long grantedAt;
     private long largeMergeGrantedAt;
+    private long quietUntil;
     private long arrivals;
 
     RequestBudget(Fibers fibers) {
@@ -63,17 +68,19 @@ public final class RequestBudget {
     void onThrottled() {
         pressure.onThrottled(fibers.millis());
         tokens = 0;
+        quietUntil = fibers.millis() + QUIET_MILLIS * Math.min(2, pressure.level(fibers.millis()));
     }
 
     /**
      * Waits for the right to send one request. The caller then calls {@link #release}.
      *
      * @param job the same for all requests of one transfer, and higher for a later one
+     * @param requests how many the store counts it as
      */
-    void acquire(Priority priority, long job, Runnable checkWanted) {
+    void acquire(Priority priority, long job, long requests, Runnable checkWanted) {
         if (priority != Priority.URGENT) awaitTurn(priority, job, checkWanted);
         refill();
-        tokens = Math.max(0, tokens - 1);
+        tokens = Math.max(0, tokens - requests);
     }
 
     void release(Priority priority) {
@@ -113,7 +120,11 @@ public final class RequestBudget {
 
     private long millisHeldBack(Priority priority) {
         long now = fibers.millis();
-        return priority == Priority.LARGE_MERGE ? largeMergeGrantedAt + pressure.largeMergeGapMillis(now) - now : 0;
+        if (priority.compareTo(Priority.MERGE) < 0) return 0;
+        long quiet = Math.min(quietUntil, grantedAt + LONGEST_QUIET_MILLIS) - now;
+        return priority == Priority.LARGE_MERGE
+                ? Math.max(quiet, largeMergeGrantedAt + pressure.largeMergeGapMillis(now) - now)
+                : quiet;
     }
 
     private void refill() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Requests {
 
     private static final int KEYS_PER_DELETE = 1_000;
+    private static final long ODD_REFUSAL_PAUSE_MILLIS = 250;
 
     private final Fibers fibers;
     private final Sender sender;
@@ -38,9 +39,24 @@ public final class Requests {
         return new Requests(fibers, sender, partBytes, policy);
     }
 
+    /** The same, but a request may end by throwing its latest failure. */
+    public Requests givingUp(GiveUp when) {
+        return new Requests(fibers, sender.givingUp(when), partBytes, hedging);
+    }
+
+    /** Any one request, repeated until the answer is definite. */
+    public <T> T send(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
+        return sender.send(errand, request);
+    }
+
+    /** Any one request, with no second try even after a 503. */
+    public <T> T sendOnce(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
+        return sender.sendOnce(errand, request);
+    }
+
     public @Nullable Blob get(String key) {
         try {
-            return sender.read(0, hedging, store -> store.get(key));
+            return sender.send(new Errand(Errand.Verb.GET, key, 0), hedging, store -> store.get(key));
         } catch (BlobException e) {
             if (e.kind() == BlobException.Kind.NOT_FOUND) return null;
             throw e;
@@ -50,7 +66,8 @@ public final class Requests {
     /** As {@link BlobStore#getStart}. Null if there is no such object. */
     public BlobStore.@Nullable Start getStart(String key, int maxBytes) {
         try {
-            return sender.read(maxBytes, hedging, store -> store.getStart(key, maxBytes));
+            return sender.send(
+                    new Errand(Errand.Verb.GET, key, maxBytes), hedging, store -> store.getStart(key, maxBytes));
         } catch (BlobException e) {
             if (e.kind() == BlobException.Kind.NOT_FOUND) return null;
             throw e;
@@ -59,7 +76,7 @@ public final class Requests {
 
     /** Reads a range into the heap. */
     public byte[] read(String key, long offset, int length) {
-        return sender.read(length, hedging, store -> {
+        return sender.send(new Errand(Errand.Verb.GET, key, length), hedging, store -> {
             ByteBuffer buffer = ByteBuffer.allocate(length);
             return store.read(key, offset, length, buffer::put).thenApply(_ -> buffer.array());
         });
@@ -67,7 +84,7 @@ public final class Requests {
 
     /** Streams a range. Each try starts where the last one was cut. */
     public void read(String key, long end, Resumable target) {
-        sender.read(end - target.nextOffset(), null, store -> {
+        sender.send(new Errand(Errand.Verb.GET, key, end - target.nextOffset()), store -> {
             long from = target.nextOffset();
             AtomicLong cursor = new AtomicLong(from);
             BlobStore.Sink sink = (bytes, at, length) -> target.accept(cursor.getAndAdd(length), bytes, at, length);
@@ -80,32 +97,19 @@ public final class Requests {
     /** Stores an object under a key that nobody else writes. A large one goes in parts, each retried alone. */
     public void put(String key, Concatenation content) {
         if (content.length() <= partBytes) putWhole(key, content);
-        else while (!putInParts(key, content)) fibers.sleep(1_000);
+        else putInParts(key, content);
+    }
+
+    public void putInParts(String key, Concatenation content) {
+        new MultipartUpload(sender, key, content, partBytes).store();
     }
 
     /** The same in one request, which leaves no unfinished upload for anybody to clean up. */
     public void putWhole(String key, Body content) {
-        sender.send(content.length(), hedging, store -> store.put(key, content, Condition.NONE));
-    }
-
-    /** Whether the object is stored. If not, the upload was aborted from outside. */
-    private boolean putInParts(String key, Concatenation content) {
-        Upload upload = new Upload(key, sender.send(0, null, store -> store.startUpload(key)));
-        List<CompletableFuture<String>> parts = new ArrayList<>();
-        for (long offset = 0; offset < content.length(); offset += partBytes) {
-            Body part = content.range(offset, Math.min(partBytes, content.length() - offset));
-            int number = parts.size() + 1;
-            parts.add(fibers.supply(
-                    () -> sender.send(part.length(), null, store -> store.uploadPart(upload, number, part))));
-        }
-        try {
-            List<String> etags = fibers.awaitAll(parts);
-            // An upload that was completed by a try whose reply was lost is not found either, so look for the object.
-            found(() -> sender.send(0, null, store -> store.completeUpload(upload, etags)));
-        } catch (BlobException e) {
-            if (e.kind() != BlobException.Kind.NOT_FOUND) throw e;
-        }
-        return found(() -> read(key, content.length() - 1, 1));
+        sender.send(
+                new Errand(Errand.Verb.PUT, key, content.length()),
+                hedging,
+                store -> store.put(key, content, Condition.NONE));
     }
 
     /**
@@ -114,6 +118,21 @@ public final class Requests {
      * differ from anything that the key held before.
      */
     public Outcome write(String key, byte[] bytes, Condition condition) {
+        sender.health().onConditionalWrite();
+        waitWhileUnsafe();
+        try (Trouble oddRefusals = sender.watch(new Errand(Errand.Verb.PUT, key, bytes.length))) {
+            Outcome outcome = write(bytes, condition, oddRefusals);
+            waitWhileUnsafe();
+            return outcome;
+        }
+    }
+
+    private void waitWhileUnsafe() {
+        if (sender.health().unsafe() != null) sender.pause(Fibers.FOREVER);
+    }
+
+    private Outcome write(byte[] bytes, Condition condition, Trouble oddRefusals) {
+        String key = oddRefusals.errand().key();
         CompletableFuture<String> accepted = new CompletableFuture<>();
         Function<BlobStore, CompletableFuture<String>> put = store -> {
             CompletableFuture<String> sent = store.put(key, Body.of(bytes), condition);
@@ -122,7 +141,7 @@ public final class Requests {
         };
         while (true) {
             try {
-                return new Outcome.Won(sender.send(bytes.length, hedging, put));
+                return new Outcome.Won(sender.send(oddRefusals.errand(), hedging, put));
             } catch (BlobException e) {
                 if (e.kind() != BlobException.Kind.CONDITION_FAILED) throw e;
             }
@@ -131,26 +150,22 @@ public final class Requests {
             fibers.waitFor(CompletableFuture.anyOf(accepted, readBack), Fibers.FOREVER);
             if (accepted.isDone()) return new Outcome.Won(accepted.join());
             Blob stored = fibers.await(readBack).orElse(null);
-            if (stored == null) continue;
-            if (Arrays.equals(stored.bytes(), bytes)) return new Outcome.Won(stored.etag());
-            if (!condition.equals(new Condition.Matches(stored.etag()))) return new Outcome.Lost(stored);
-        }
-    }
-
-    /** Whether the store refuses a write on this condition. */
-    boolean refuses(String key, byte[] bytes, Condition condition) {
-        try {
-            sender.send(bytes.length, null, store -> store.put(key, Body.of(bytes), condition));
-            return false;
-        } catch (BlobException e) {
-            return e.kind() == BlobException.Kind.CONDITION_FAILED;
+            if (stored != null && Arrays.equals(stored.bytes(), bytes)) return new Outcome.Won(stored.etag());
+            if (stored != null && !condition.equals(new Condition.Matches(stored.etag())))
+                return new Outcome.Lost(stored);
+            // Cleanup may have just deleted it. If this lasts, the store has the condition wrong.
+            String what = stored == null ? "the key is absent" : "If-Match gives its current ETag, " + stored.etag();
+            sender.onFailure(
+                    oddRefusals,
+                    new BlobException(BlobException.Kind.REFUSED, "PUT " + key + " got a 412, though " + what, null));
+            sender.pause(ODD_REFUSAL_PAUSE_MILLIS);
         }
     }
 
     public void delete(List<String> keys) {
         for (int from = 0; from < keys.size(); from += KEYS_PER_DELETE) {
             List<String> batch = keys.subList(from, Math.min(keys.size(), from + KEYS_PER_DELETE));
-            sender.send(0, null, store -> store.delete(batch));
+            sender.send(new Errand(Errand.Verb.DELETE, batch.getFirst(), batch.size()), store -> store.delete(batch));
         }
     }
 
@@ -160,7 +175,8 @@ public final class Requests {
         String continuation = null;
         do {
             String from = continuation;
-            BlobStore.Page page = sender.send(0, null, store -> store.list(prefix, from));
+            BlobStore.Page page =
+                    sender.send(new Errand(Errand.Verb.LIST, prefix, 0), store -> store.list(prefix, from));
             page.entries().forEach(entry -> keys.add(entry.key()));
             continuation = page.continuation();
         } while (continuation != null);
@@ -168,14 +184,15 @@ public final class Requests {
     }
 
     public List<Upload> unfinishedUploads() {
-        return sender.send(0, null, BlobStore::listUploads);
+        return sender.send(new Errand(Errand.Verb.LIST_UPLOADS, "", 0), BlobStore::listUploads);
     }
 
     public void abort(Upload upload) {
-        found(() -> sender.send(0, null, store -> store.abortUpload(upload)));
+        found(() ->
+                sender.send(new Errand(Errand.Verb.ABORT_UPLOAD, upload.key(), 0), store -> store.abortUpload(upload)));
     }
 
-    private static boolean found(Runnable request) {
+    static boolean found(Runnable request) {
         try {
             request.run();
             return true;

@@ -5,6 +5,7 @@ import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -21,7 +22,8 @@ record Sender(
         StoreHealth health,
         Priority priority,
         long job,
-        BooleanSupplier wanted) {
+        BooleanSupplier wanted,
+        GiveUp giveUp) {
     private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long MAX_PAUSE_MILLIS = 1_000;
@@ -29,62 +31,91 @@ record Sender(
     private static final long SLOW_BYTES_PER_MILLI = 10_000;
     private static final long WANTED_CHECK_MILLIS = 500;
 
-    /** Throws a {@link BlobException} of kind NOT_FOUND, CONDITION_FAILED or LOCAL. */
-    <T> T send(long bytes, @Nullable Hedging hedging, Function<BlobStore, CompletableFuture<T>> request) {
-        return send(bytes, hedging, request, () -> {});
+    Sender givingUp(GiveUp when) {
+        return new Sender(fibers, store, budget, health, priority, job, wanted, when);
     }
 
-    /** As {@link #send}. An urgent read that runs out of time counts against this node's health until it ends. */
-    <T> T read(long bytes, @Nullable Hedging hedging, Function<BlobStore, CompletableFuture<T>> request) {
-        Object read = new Object();
-        try {
-            return send(bytes, hedging, request, () -> health.onReadOverdue(read));
-        } finally {
-            health.onReadEnded(read);
+    <T> T send(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
+        return send(errand, null, request);
+    }
+
+    /** Throws a {@link BlobException} of kind NOT_FOUND, CONDITION_FAILED or LOCAL, or the one at which it gave up. */
+    <T> T send(Errand errand, @Nullable Hedging hedging, Function<BlobStore, CompletableFuture<T>> request) {
+        // Bulk transfers may take any time; the client ends those that stall.
+        long patience = priority == Priority.URGENT
+                ? URGENT_PATIENCE_MILLIS + errand.bytes() / SLOW_BYTES_PER_MILLI
+                : Fibers.FOREVER;
+        long pause = FIRST_PAUSE_MILLIS;
+        try (Trouble trouble = watch(errand)) {
+            for (int attempt = 1; ; attempt++) {
+                BlobException failure;
+                try {
+                    CompletableFuture<T> answer = attempt(errand, attempt == 1 ? hedging : null, patience, request);
+                    if (answer != null) return fibers.await(answer);
+                    failure = new BlobException(
+                            BlobException.Kind.UNKNOWN, errand.key() + ": no answer in " + patience + " ms", null);
+                    // A store that is merely slow must get the time to finish.
+                    patience *= 2;
+                } catch (BlobException e) {
+                    if (isDefinite(e)) throw e;
+                    failure = e;
+                }
+                if (failure.kind() == BlobException.Kind.THROTTLED) {
+                    trouble.clear();
+                    pause = Math.max(pause, 4 * FIRST_PAUSE_MILLIS);
+                } else {
+                    onFailure(trouble, failure);
+                }
+                fibers.sleep(fibers.random().nextLong(pause / 2, pause));
+                pause = Math.min(MAX_PAUSE_MILLIS, pause * 2);
+            }
         }
     }
 
-    private <T> T send(
-            long bytes,
-            @Nullable Hedging hedging,
-            Function<BlobStore, CompletableFuture<T>> request,
-            Runnable onOverdue) {
-        // Bulk transfers may take any time; the client ends those that stall.
-        long patience =
-                priority == Priority.URGENT ? URGENT_PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI : Fibers.FOREVER;
-        long pause = FIRST_PAUSE_MILLIS;
-        for (int attempt = 1; ; attempt++) {
-            try {
-                CompletableFuture<T> answer = attempt(bytes, attempt == 1 ? hedging : null, patience, request);
-                if (answer != null) return fibers.await(answer);
-                onOverdue.run();
-                // A store that is merely slow must get the time to finish.
-                patience *= 2;
-            } catch (BlobException e) {
-                if (isDefinite(e)) throw e;
-                if (e.kind() == BlobException.Kind.THROTTLED) pause = Math.max(pause, 4 * FIRST_PAUSE_MILLIS);
-                if (attempt >= 8 && Integer.bitCount(attempt) == 1)
-                    LOG.warn("{} tries so far: {}", attempt, e.getMessage());
-            }
-            fibers.sleep(fibers.random().nextLong(pause / 2, pause));
-            pause = Math.min(MAX_PAUSE_MILLIS, pause * 2);
+    /** Exactly one request, whose failure is thrown. */
+    <T> T sendOnce(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
+        return fibers.await(Objects.requireNonNull(attempt(errand, null, Fibers.FOREVER, request)));
+    }
+
+    Trouble watch(Errand errand) {
+        return new Trouble(health, errand, priority);
+    }
+
+    /** Notes a failed try, and throws if it is the last. */
+    void onFailure(Trouble trouble, BlobException failure) {
+        trouble.onFailure(String.valueOf(failure.getMessage()), fibers.millis());
+        int failures = trouble.failures();
+        if (giveUp.after(failure.kind(), failures))
+            throw new BlobException(failure.kind(), trouble.errand().verb() + " failed: " + failure.getMessage(), null);
+        if (failures >= 8 && Integer.bitCount(failures) == 1)
+            LOG.warn("{} tries so far: {}", failures, failure.getMessage());
+    }
+
+    /** Sleeps, unless the request stops being wanted. */
+    void pause(long millis) {
+        for (long left = millis; left > 0; left -= WANTED_CHECK_MILLIS) {
+            fibers.sleep(Math.min(left, WANTED_CHECK_MILLIS));
+            checkWanted();
         }
     }
 
     /** The finished request, or null if it ran out of time. */
     private <T> @Nullable CompletableFuture<T> attempt(
-            long bytes, @Nullable Hedging hedging, long patience, Function<BlobStore, CompletableFuture<T>> request) {
+            Errand errand,
+            @Nullable Hedging hedging,
+            long patience,
+            Function<BlobStore, CompletableFuture<T>> request) {
         checkWanted();
-        budget.acquire(priority, job, this::checkWanted);
+        budget.acquire(priority, job, errand.requests(), this::checkWanted);
         List<CompletableFuture<T>> out = new ArrayList<>();
         try {
             long start = fibers.millis();
             out.add(issue(request));
             if (hedging != null) {
-                boolean slow = !fibers.waitFor(out.getFirst(), hedging.delayMillis(bytes));
+                boolean slow = !fibers.waitFor(out.getFirst(), hedging.delayMillis(errand.bytes()));
                 hedging.observe(slow);
                 if (slow && !budget.underPressure() && hedging.spendCredit()) {
-                    budget.acquire(priority, job, this::checkWanted);
+                    budget.acquire(priority, job, errand.requests(), this::checkWanted);
                     out.add(issue(request));
                 }
             }
@@ -125,14 +156,14 @@ record Sender(
         boolean definite = failure == null || isDefinite(failure);
         boolean throttled = failure != null && failure.kind() == BlobException.Kind.THROTTLED;
         if (throttled) budget.onThrottled();
-        if (definite || throttled) health.onAnswered(priority);
+        if (failure == null || failure.kind() != BlobException.Kind.UNKNOWN) health.onAnswered(priority);
         return definite;
     }
 
     private static boolean isDefinite(BlobException failure) {
         return switch (failure.kind()) {
             case NOT_FOUND, CONDITION_FAILED, LOCAL -> true;
-            case THROTTLED, REFUSED, UNKNOWN -> false;
+            case THROTTLED, REFUSED, DAMAGED, UNKNOWN -> false;
         };
     }
 

@@ -1,32 +1,85 @@
 package io.sluice.blob;
 
 import io.sluice.runtime.Clock;
-import java.util.HashSet;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** What this node has seen of the store lately. For fibers only. */
+/**
+ * What this node has seen of the store lately. Each errand is judged by itself, so that those which succeed cannot hide
+ * one that never does. For fibers only.
+ */
 public final class StoreHealth {
     private static final double RATE_WINDOW_MILLIS = 5_000;
+    private static final long LASTING_MILLIS = 3_000;
+    /** One try of a bulk transfer may take minutes, so its age says nothing. */
+    private static final int LASTING_FAILURES = 3;
 
     private final Clock clock;
-    private final Set<Object> overdueReads = new HashSet<>();
+    /** Oldest first. */
+    private final Set<Trouble> troubles = new LinkedHashSet<>();
+
     private long unansweredSince = -1;
-    private long overdueSince;
+    private volatile @Nullable String unsafe;
     private double recentRequests;
     private long countedAt;
+    private long conditionalWrites;
 
     StoreHealth(Clock clock) {
         this.clock = clock;
     }
 
     /**
-     * For how long urgent requests have been sent with no answer to any, or some urgent read has been overdue. A 503 SlowDown is an
-     * answer. The reads show a link that carries small requests and little else.
+     * For how long this node has been unfit to hold primaries: urgent requests were sent with no answer to any, or one of
+     * them kept failing. A 503 SlowDown is an answer. A write counts only once it is known to work elsewhere, since nodes that
+     * only read would otherwise look better than every writer.
      */
     public long failingMillis() {
         long now = clock.millis();
-        return Math.max(
-                unansweredSince < 0 ? 0 : now - unansweredSince, overdueReads.isEmpty() ? 0 : now - overdueSince);
+        return troubles.stream()
+                .filter(trouble -> trouble.isUrgent() && (!trouble.errand().stores() || trouble.isOnlyHere()))
+                .mapToLong(trouble -> now - trouble.sinceMillis())
+                .reduce(unansweredSince < 0 ? 0 : now - unansweredSince, Math::max);
+    }
+
+    /** The urgent write that has been failing longest, if that is at least so long. */
+    public @Nullable Trouble stuckWrite(long millis) {
+        return troubles.stream()
+                .filter(trouble -> trouble.isUrgent() && trouble.errand().stores())
+                .filter(trouble -> clock.millis() - trouble.sinceMillis() >= millis)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** For each kind of request that keeps failing, the oldest case and its cause. */
+    public List<String> lastingTroubles() {
+        Map<Errand.Verb, String> byVerb = new EnumMap<>(Errand.Verb.class);
+        for (Trouble trouble : troubles) {
+            long millis = clock.millis() - trouble.sinceMillis();
+            if (millis < LASTING_MILLIS || (!trouble.isUrgent() && trouble.failures() < LASTING_FAILURES)) continue;
+            byVerb.computeIfAbsent(
+                    trouble.errand().verb(),
+                    verb -> "the blob store has failed " + verb + " for " + millis / 1_000 + " s: " + trouble.cause());
+        }
+        return List.copyOf(byVerb.values());
+    }
+
+    /** From now on no conditional write of this process is sent or wins, so it acknowledges nothing. */
+    public void condemn(String reason) {
+        if (unsafe == null) unsafe = reason;
+    }
+
+    /** Why the store's conditions cannot be trusted, or null. Any thread may call it. */
+    public @Nullable String unsafe() {
+        return unsafe;
+    }
+
+    /** A running total. */
+    public long conditionalWrites() {
+        return conditionalWrites;
     }
 
     public double requestsPerSecond() {
@@ -44,13 +97,16 @@ public final class StoreHealth {
         if (priority == Priority.URGENT) unansweredSince = -1;
     }
 
-    void onReadOverdue(Object read) {
-        if (overdueReads.isEmpty()) overdueSince = clock.millis();
-        overdueReads.add(read);
+    void onConditionalWrite() {
+        conditionalWrites++;
     }
 
-    void onReadEnded(Object read) {
-        overdueReads.remove(read);
+    void add(Trouble trouble) {
+        troubles.add(trouble);
+    }
+
+    void remove(Trouble trouble) {
+        troubles.remove(trouble);
     }
 
     private void decay() {

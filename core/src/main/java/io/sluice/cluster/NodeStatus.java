@@ -25,8 +25,16 @@ public record NodeStatus(
         List<CopyStatus> copies,
         List<PrimaryStatus> primaries,
         int warmth,
-        boolean overloaded) {
+        boolean overloaded,
+        List<Problem> problems) {
     public static final int WARM = 100;
+
+    /**
+     * Something that keeps the node from part of its work, for an operator to read.
+     *
+     * @param stopsWrites whether its primaries acknowledge nothing meanwhile
+     */
+    public record Problem(String reason, boolean stopsWrites) {}
 
     /**
      * One searchable copy; a primary's node has one too.

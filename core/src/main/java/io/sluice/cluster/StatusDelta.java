@@ -17,7 +17,8 @@ import java.util.function.Function;
 /** Writes a {@link NodeStatus} as its difference from an earlier one, and reads it back. */
 public final class StatusDelta {
     /** The difference from this is the whole status. */
-    public static final NodeStatus NOTHING = new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), 0, false);
+    public static final NodeStatus NOTHING =
+            new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), 0, false, List.of());
 
     private StatusDelta() {}
 
@@ -40,7 +41,8 @@ public final class StatusDelta {
                                 Math.min(1, it.mergesInFlight())))
                         .toList(),
                 status.warmth(),
-                status.overloaded());
+                status.overloaded(),
+                List.of());
     }
 
     public static void write(NodeStatus base, NodeStatus status, Encoder out) {
@@ -51,6 +53,7 @@ public final class StatusDelta {
         writeChanges(base.copies(), status.copies(), CopyStatus::shard, StatusDelta::write, out);
         writeChanges(base.primaries(), status.primaries(), PrimaryStatus::shard, StatusDelta::write, out);
         out.number(status.warmth()).flag(status.overloaded());
+        out.list(status.problems(), (problem, to) -> to.string(problem.reason()).flag(problem.stopsWrites()));
     }
 
     public static NodeStatus read(NodeStatus base, Decoder in) {
@@ -64,7 +67,8 @@ public final class StatusDelta {
                 readChanges(base.copies(), CopyStatus::shard, StatusDelta::readCopy, in),
                 readChanges(base.primaries(), PrimaryStatus::shard, StatusDelta::readPrimary, in),
                 (int) in.number(),
-                in.flag());
+                in.flag(),
+                in.list(from -> new NodeStatus.Problem(from.string(), from.flag())));
     }
 
     public static <T> Map<ShardId, T> byShard(List<T> values, Function<T, ShardId> shardOf) {

@@ -24,7 +24,10 @@ public final class Bundle {
         List<StoredFile> placed = new ArrayList<>();
         for (IndexFile file : files) {
             placed.add(new StoredFile(
-                    file, key, content.add((offset, length) -> storage.read(file, offset, length), file.length())));
+                    file,
+                    key,
+                    content.add(
+                            (offset, length) -> storage.read(file, offset, length), file.length(), file.checksum())));
         }
         return placed;
     }

@@ -13,6 +13,7 @@ public final class Keys {
     public static final String DEFINITIONS = "definitions/";
     public static final String WRITERS = "writers/";
     public static final String SHARDS = "shards/";
+    public static final String PROBES = "probes/";
 
     private static final Pattern OF_WRITER = Pattern.compile("writers/([^/]+)/(?:head|(log|packs)/(\\d{1,18}))");
     private static final Pattern OF_SHARD =
@@ -87,6 +88,11 @@ public final class Keys {
     public static @Nullable SegmentKey parseSegmentKey(String key) {
         Matcher match = OF_SHARD.matcher(key);
         return match.matches() ? new SegmentKey(ShardId.parse(match.group(1)), Long.parseLong(match.group(2))) : null;
+    }
+
+    /** A key that has never been used, for testing the store. */
+    public static String newProbe(RandomGenerator random) {
+        return PROBES + HexFormat.of().toHexDigits(random.nextLong());
     }
 
     public static boolean isPack(String key) {

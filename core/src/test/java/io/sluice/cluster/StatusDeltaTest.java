@@ -66,6 +66,7 @@ class StatusDeltaTest {
                         .map(id -> new PrimaryStatus(id, PrimaryState.ACTIVE, 3, at, 2))
                         .toList(),
                 40,
-                true);
+                true,
+                List.of());
     }
 }

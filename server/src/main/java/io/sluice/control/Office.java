@@ -63,7 +63,8 @@ final class Office implements AutoCloseable {
         this.addresses = addresses;
         this.catalog = catalog;
         this.agent = agent;
-        this.membership = new Membership(settings.coordinators(), settings.security(), self, this::tickSoon);
+        this.membership = new Membership(
+                settings.coordinators(), settings.security(), catalog.current().clusterUuid(), self, this::tickSoon);
         this.watch = new ControllerWatch(transport, agent, membership::evictDeadLeaders);
     }
 

@@ -54,8 +54,8 @@ public record MeteredStore(BlobStore store, Priority priority, MeterRegistry met
     }
 
     @Override
-    public CompletableFuture<Void> completeUpload(Upload upload, List<String> partEtags) {
-        return count("put", kind(upload.key()), store.completeUpload(upload, partEtags));
+    public CompletableFuture<Void> completeUpload(Upload upload, List<String> receipts) {
+        return count("put", kind(upload.key()), store.completeUpload(upload, receipts));
     }
 
     @Override
@@ -66,6 +66,11 @@ public record MeteredStore(BlobStore store, Priority priority, MeterRegistry met
     @Override
     public CompletableFuture<List<Upload>> listUploads() {
         return count("list", "many", store.listUploads());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> keepsVersionsOf(String key) {
+        return count("get", kind(key), store.keepsVersionsOf(key));
     }
 
     /** Returns the store's own future, since cancelling that one abandons the request. */
@@ -97,7 +102,7 @@ public record MeteredStore(BlobStore store, Priority priority, MeterRegistry met
         return switch (cause.kind()) {
             case NOT_FOUND, CONDITION_FAILED -> "answered";
             case THROTTLED -> "throttled";
-            case REFUSED, LOCAL, UNKNOWN -> "failed";
+            case REFUSED, DAMAGED, LOCAL, UNKNOWN -> "failed";
         };
     }
 

@@ -48,6 +48,10 @@ public final class NodeMetrics {
                 "Time without an answer from the store",
                 () -> status.get().storeFailingMillis() / 1e3);
         gauge(
+                "node.problems",
+                "Problems that this node shows in the cluster's health",
+                () -> status.get().problems().size());
+        gauge(
                 "blob.budget.used",
                 "Store requests a second, lately",
                 () -> status.get().requestsPerSecond());

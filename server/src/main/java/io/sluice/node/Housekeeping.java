@@ -30,8 +30,9 @@ record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalo
                     for (ShardId shard : disk.stored()) {
                         if (isSpare(shard)) host.discardUnless(shard, () -> replication.usesFolder(shard));
                     }
-                    disk.emptyTrash();
                     status.measure(disk);
+                    if (cluster.layout().isAlive(node.name()))
+                        disk.noteCluster(catalog.current().clusterUuid());
                 });
             } catch (UncheckedIOException e) {
                 LOG.warn("could not tidy the data folder: {}", e.getMessage());

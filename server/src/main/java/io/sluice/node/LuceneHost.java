@@ -33,6 +33,7 @@ final class LuceneHost implements ShardHost {
     private final CatalogService catalog;
     private final Primaries primaries;
     private final Consumer<ShardId> onDamage;
+    private final Map<ShardId, Object> folderLocks = new ConcurrentHashMap<>();
     private final Map<ShardId, LuceneStorage> opened = new ConcurrentHashMap<>();
 
     LuceneHost(
@@ -49,17 +50,25 @@ final class LuceneHost implements ShardHost {
     }
 
     @Override
-    public synchronized ShardStorage open(ShardId shard) throws IOException {
-        LuceneStorage storage = LuceneStorage.open(disk.folder(shard), resources, _ -> onDamage.accept(shard));
-        opened.put(shard, storage);
-        return storage;
+    public ShardStorage open(ShardId shard) throws IOException {
+        synchronized (lockOf(shard)) {
+            LuceneStorage storage = LuceneStorage.open(disk.folder(shard), resources, _ -> onDamage.accept(shard));
+            opened.put(shard, storage);
+            return storage;
+        }
     }
 
-    /** Moves the shard's folder to the trash, unless it turns out to be in use. */
-    synchronized void discardUnless(ShardId shard, BooleanSupplier inUse) throws IOException {
-        if (inUse.getAsBoolean()) return;
-        opened.remove(shard);
-        disk.discard(shard);
+    /** Deletes the shard's folder, unless it turns out to be in use. Only that shard's opening waits for it. */
+    void discardUnless(ShardId shard, BooleanSupplier inUse) throws IOException {
+        synchronized (lockOf(shard)) {
+            if (inUse.getAsBoolean()) return;
+            opened.remove(shard);
+            disk.discard(shard);
+        }
+    }
+
+    private Object lockOf(ShardId shard) {
+        return folderLocks.computeIfAbsent(shard, _ -> new Object());
     }
 
     @Override

@@ -4,11 +4,8 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
-import io.sluice.blob.ConditionalWriteCheck;
-import io.sluice.blob.Priority;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
 import io.sluice.capacity.LowPriority;
@@ -17,7 +14,7 @@ import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.control.ClusterNode;
 import io.sluice.control.ClusterSettings;
-import io.sluice.format.Keys;
+import io.sluice.coordinator.ClusterClaims;
 import io.sluice.http.Vertxes;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
@@ -26,6 +23,8 @@ import io.sluice.mapping.Schemas;
 import io.sluice.metrics.MeteredStore;
 import io.sluice.metrics.Metrics;
 import io.sluice.metrics.NodeMetrics;
+import io.sluice.probe.ConditionWatch;
+import io.sluice.probe.WriteTrials;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Retirement;
@@ -54,7 +53,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -108,7 +106,6 @@ final class Node {
                 security);
 
         BlobStore urgent = new S3BlobStore(store);
-        requireAccess(urgent);
         BlobStore bulk = new S3BlobStore(store);
         // Moving merged segments takes a core for each few hundred MB/s, and no search or write waits for it.
         DownloadBrake brake = new DownloadBrake(LockSupport::parkNanos);
@@ -124,7 +121,9 @@ final class Node {
                         priority,
                         meters),
                 Bucket.PART_BYTES);
-        BucketCatalog storedCatalog = fibers.supply(() -> openBucket(bucket)).join();
+        BucketCatalog storedCatalog = fibers.supply(new BucketOpener(
+                        fibers, bucket, disk, () -> ClusterClaims.peek(options.coordinators, security))::open)
+                .join();
 
         AddressBook addresses = new AddressBook();
         transport = new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security);
@@ -177,6 +176,9 @@ final class Node {
                 replication, new Warmth(fibers, cluster, slowStart), searches::delayNanos, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
+        ConditionWatch conditions = new ConditionWatch(fibers, bucket, transport, cluster);
+        fibers.start(() -> conditions.run(context.cleanupGraceMillis()));
+        fibers.start(new WriteTrials(fibers, bucket, transport, cluster)::run);
         NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);
         fibers.start(() -> chores.tendMetrics(metrics));
         Readiness readiness = new Readiness(fibers, cluster, catalog, copies);
@@ -212,26 +214,6 @@ final class Node {
         cluster.close();
         transport.close();
         LOG.info("stopped");
-    }
-
-    /** A store that is down is waited for. One that says no, to the keys or the bucket's name, will not change its mind. */
-    private static void requireAccess(BlobStore store) throws IOException {
-        try {
-            store.get(Keys.CATALOG).join();
-        } catch (CompletionException e) {
-            if (!(e.getCause() instanceof BlobException failure) || failure.kind() == BlobException.Kind.NOT_FOUND)
-                return;
-            if (failure.kind() == BlobException.Kind.REFUSED)
-                throw new IOException("the blob store refuses this node", failure);
-            LOG.warn("waiting for the blob store: {}", failure.getMessage());
-        }
-    }
-
-    private BucketCatalog openBucket(Bucket bucket) {
-        // The catalog comes first: nothing is written to a bucket in a format that this release cannot read.
-        BucketCatalog opened = new BucketCatalog(fibers, bucket);
-        ConditionalWriteCheck.run(bucket.requests(Priority.URGENT, () -> true));
-        return opened;
     }
 
     private List<Route> routes(Schemas schemas, WriteRouter writes, SearchService searches) {

@@ -3,23 +3,25 @@ package io.sluice.node;
 import io.sluice.id.ShardId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.UUID;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A node's data folder, with a subfolder for each shard. */
 final class ShardDisk {
     private final Path shards;
-    private final Path trash;
+    private final Path clusterFile;
     private final FileChannel lock;
 
     ShardDisk(Path directory) throws IOException {
         this.shards = Files.createDirectories(directory.resolve("shards"));
-        this.trash = directory.resolve("trash");
+        this.clusterFile = directory.resolve("cluster");
         this.lock = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) throw new IOException("another node is using " + directory);
     }
@@ -42,15 +44,27 @@ final class ShardDisk {
         }
     }
 
-    /** Quick, so that it can be done under a lock. {@link #emptyTrash} frees the space. */
+    /** It needs no free space, and may take seconds. */
     void discard(ShardId shard) throws IOException {
-        Files.move(
-                folder(shard),
-                Files.createDirectories(trash).resolve(UUID.randomUUID().toString()));
+        IOUtils.rm(folder(shard));
     }
 
-    void emptyTrash() throws IOException {
-        IOUtils.rm(trash);
+    Path directory() {
+        return Objects.requireNonNull(shards.getParent());
+    }
+
+    /** The cluster that a node with this folder has been a member of, if that is known. */
+    @Nullable
+    String cluster() throws IOException {
+        String noted = Files.exists(clusterFile)
+                ? new String(Files.readAllBytes(clusterFile), StandardCharsets.UTF_8).strip()
+                : "";
+        // A full or damaged disk may have left anything.
+        return noted.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}") ? noted : null;
+    }
+
+    void noteCluster(String uuid) throws IOException {
+        if (!uuid.equals(cluster())) Files.writeString(clusterFile, uuid + "\n");
     }
 
     long freeBytes() {

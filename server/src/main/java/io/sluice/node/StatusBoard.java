@@ -2,12 +2,16 @@ package io.sluice.node;
 
 import io.sluice.blob.Bucket;
 import io.sluice.blob.StoreHealth;
+import io.sluice.blob.Trouble;
 import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import io.sluice.replication.Replication;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
+import io.sluice.shard.Freshness;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -37,7 +41,7 @@ final class StatusBoard {
         this.changed = new Signal(fibers);
         this.disk = DiskState.of(shardDisk);
         this.current = new NodeStatus(
-                0, disk.freeBytes(), disk.totalBytes(), 0, 0, disk.shards(), List.of(), List.of(), 0, false);
+                0, disk.freeBytes(), disk.totalBytes(), 0, 0, disk.shards(), List.of(), List.of(), 0, false, List.of());
     }
 
     NodeStatus current() {
@@ -73,9 +77,21 @@ final class StatusBoard {
                     copies,
                     replication.primaries(),
                     warmth.given(copies),
-                    overload.given(searchDelayNanos.getAsLong(), fibers.millis()));
+                    overload.given(searchDelayNanos.getAsLong(), fibers.millis()),
+                    problems(store));
             if (tell) tellController.run();
             fibers.sleep(MIN_GAP_MILLIS);
         }
+    }
+
+    private static List<NodeStatus.Problem> problems(StoreHealth store) {
+        List<NodeStatus.Problem> problems = new ArrayList<>();
+        String unsafe = store.unsafe();
+        if (unsafe != null) problems.add(new NodeStatus.Problem(unsafe, true));
+        // A writer that cannot publish refuses writes after this long.
+        Trouble stuck = store.stuckWrite(Freshness.LIMIT_MILLIS);
+        boolean stopsWrites = stuck != null && stuck.errand().key().startsWith(Keys.WRITERS);
+        store.lastingTroubles().forEach(reason -> problems.add(new NodeStatus.Problem(reason, stopsWrites)));
+        return problems;
     }
 }

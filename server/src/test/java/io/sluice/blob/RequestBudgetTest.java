@@ -74,7 +74,7 @@ final class RequestBudgetTest {
         for (long job : new long[] {2, 2, 1}) {
             world.runFor(10);
             fibers.start(() -> {
-                budget.acquire(Priority.LARGE_MERGE, job, () -> {});
+                budget.acquire(Priority.LARGE_MERGE, job, 1, () -> {});
                 jobs.add(job);
                 budget.release(Priority.LARGE_MERGE);
             });
@@ -86,7 +86,7 @@ final class RequestBudgetTest {
     private void ask(Priority priority, int requests, long millisEach) {
         for (int i = 0; i < requests; i++) {
             fibers.start(() -> {
-                budget.acquire(priority, 0, () -> {});
+                budget.acquire(priority, 0, 1, () -> {});
                 granted.add(priority);
                 fibers.sleep(millisEach);
                 budget.release(priority);

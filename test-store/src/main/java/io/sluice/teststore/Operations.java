@@ -8,6 +8,7 @@ import io.sluice.teststore.disk.StoredObject;
 import io.sluice.teststore.disk.Write;
 import io.sluice.teststore.disk.Writes;
 import io.sluice.teststore.fault.Fate;
+import io.sluice.teststore.fault.Quirk;
 import io.sluice.teststore.protocol.ByteRange;
 import io.sluice.teststore.protocol.Pacer;
 import io.sluice.teststore.protocol.Payload;
@@ -51,13 +52,13 @@ final class Operations {
         Writes writes = new Writes(request.client(), request.path());
         String uploadId = request.parameter("uploadId", "");
         return switch (request.operation()) {
-            case GET_OBJECT, HEAD_OBJECT -> () -> get(request);
+            case GET_OBJECT, HEAD_OBJECT -> () -> get(request, fate);
             case LIST_OBJECTS -> () -> Reply.xml(200, Listings.objects(request, store, fate.listDelay()));
             case LIST_UPLOADS ->
                 () -> Reply.xml(200, Listings.uploads(request, store.contents().uploads()));
             case TOUCH_BUCKET -> () -> Reply.empty(200, Map.of());
             case PUT_OBJECT -> {
-                Precondition condition = conditionOf(request);
+                Precondition condition = conditionOf(request, fate);
                 DataFiles.Staged body = stage(request, fate);
                 yield committing(writes.put(body.file(), storedHeaders(request), condition), receipt(body));
             }
@@ -74,15 +75,17 @@ final class Operations {
                 yield committing(writes.startUpload(id, storedHeaders(request)), Reply.xml(200, result));
             }
             case COMPLETE_UPLOAD ->
-                complete(request, writes.completeUpload(uploadId, partsOf(request), conditionOf(request)));
+                complete(request, writes.completeUpload(uploadId, partsOf(request), conditionOf(request, fate)));
             case ABORT_UPLOAD -> committing(writes.abortUpload(uploadId), Reply.empty(204, Map.of()));
-            case DELETE_OBJECT -> committing(writes.delete(conditionOf(request)), Reply.empty(204, Map.of()));
+            case DELETE_OBJECT -> committing(writes.delete(conditionOf(request, fate)), Reply.empty(204, Map.of()));
             case DELETE_OBJECTS -> () -> deleteAll(request, _ -> false);
         };
     }
 
     /** An injected error, in the most misleading form that S3 has for this call. */
-    Effect prepareFailure(S3Request request) {
+    Effect prepareFailure(S3Request request, Fate fate) {
+        S3Error chosen = fate.error();
+        if (chosen != null) return () -> Reply.of(chosen);
         S3Error error = S3Error.internal("We encountered an internal error. Please try again.");
         return switch (request.operation()) {
             case COMPLETE_UPLOAD -> () -> Reply.xml(200, error.toXml());
@@ -91,12 +94,12 @@ final class Operations {
         };
     }
 
-    private Reply get(S3Request request) throws IOException {
+    private Reply get(S3Request request, Fate fate) throws IOException {
         while (true) {
             StoredObject object = store.contents().object(request.path());
             if (object == null) throw S3Error.noSuchKey();
             try {
-                Reply reply = get(request, object);
+                Reply reply = get(request, object, fate);
                 if (isCurrent(request, object)) return reply;
                 reply.close();
             } catch (NoSuchFileException e) {
@@ -110,7 +113,7 @@ final class Operations {
         return object.equals(store.contents().object(request.path()));
     }
 
-    private Reply get(S3Request request, StoredObject object) throws IOException {
+    private Reply get(S3Request request, StoredObject object, Fate fate) throws IOException {
         String ifMatch = request.header("If-Match");
         String ifNoneMatch = request.header("If-None-Match");
         if (ifMatch != null && !Precondition.matches(ifMatch, object.etag())) throw S3Error.preconditionFailed();
@@ -118,6 +121,7 @@ final class Operations {
             return Reply.empty(304, Map.of("ETag", object.etag()));
         Map<String, String> headers = new HashMap<>(object.headers());
         headers.put("ETag", object.etag());
+        if (fate.quirks().contains(Quirk.VERSIONS)) headers.put("x-amz-version-id", "1");
         headers.put("Last-Modified", HTTP_DATE.format(Instant.ofEpochMilli(object.modifiedMs())));
         Optional<ByteRange> asked = ByteRange.parse(request.header("Range"), object.length());
         asked.ifPresent(range -> headers.put("Content-Range", range.toContentRange(object.length())));
@@ -169,17 +173,23 @@ final class Operations {
     }
 
     private DataFiles.Staged stage(S3Request request, Fate fate) throws IOException {
-        return store.files().stage(new Payload(request.exchange()), new Pacer(fate.bytesPerSecond()));
+        Payload payload = new Payload(request.exchange());
+        if (fate.mishap() == Fate.Mishap.FLIPPED_BIT) payload.flipABit(fate.keptFraction());
+        if (fate.quirks().contains(Quirk.IGNORED_CHECKSUMS)) payload.ignoreChecksums();
+        return store.files().stage(payload, new Pacer(fate.bytesPerSecond()));
     }
 
-    private Precondition conditionOf(S3Request request) {
+    private Precondition conditionOf(S3Request request, Fate fate) {
         String ifNoneMatch = request.header("If-None-Match");
         if (ifNoneMatch != null && !ifNoneMatch.equals("*"))
             throw S3Error.notImplemented("If-None-Match other than * on a write");
-        return new Precondition(
-                ifNoneMatch != null,
-                request.header("If-Match"),
-                store.contents().object(request.path()));
+        String ifMatch = request.header("If-Match");
+        if (fate.quirks().contains(Quirk.IGNORED_CONDITIONS)) return Precondition.NONE;
+        if (fate.quirks().contains(Quirk.BARE_ETAGS) && ifMatch != null && ifMatch.startsWith("\""))
+            throw S3Error.preconditionFailed();
+        Precondition condition =
+                new Precondition(ifNoneMatch != null, ifMatch, store.contents().object(request.path()));
+        return fate.quirks().contains(Quirk.RACY_CONDITIONS) ? condition.judgedOnArrival() : condition;
     }
 
     private static Reply receipt(DataFiles.Staged body) {

@@ -67,8 +67,7 @@ final class S3Handler {
             return;
         }
         try {
-            Fate fate =
-                    faults.decide(request.client(), method, request.operation().isWrite(), keys);
+            Fate fate = faults.decide(request.client(), request.operation(), keys);
             switch (fate.mishap()) {
                 case REFUSED -> exchange.hangUp();
                 case BLACKHOLED -> {
@@ -118,7 +117,7 @@ final class S3Handler {
     private Operations.Effect prepare(S3Request request, Fate fate) throws Exchange.ClientGoneException {
         try {
             return fate.mishap() == Mishap.ERROR
-                    ? operations.prepareFailure(request)
+                    ? operations.prepareFailure(request, fate)
                     : operations.prepare(request, fate);
         } catch (Exchange.ClientGoneException e) {
             throw e;

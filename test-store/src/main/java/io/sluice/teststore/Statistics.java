@@ -109,6 +109,7 @@ final class Statistics {
     }
 
     private static String classOf(String key) {
+        if (key.startsWith("probes/")) return "probes";
         for (String component : key.split("/", -1)) {
             if (KEY_CLASSES.contains(component)) return component;
         }

@@ -8,8 +8,10 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -92,6 +94,19 @@ final class Call {
         if (abandoned) request.abort();
         // The first request of a JVM spends a while loading the SDK, which is no fault of the store's.
         deadlineNanos = System.nanoTime() + stallNanos;
+    }
+
+    /** As S3's headers give it. The time for the request starts afterwards. */
+    String checksumOf(BlobStore.Body body) throws IOException {
+        try {
+            return Base64.getEncoder()
+                    .encodeToString(ByteBuffer.allocate(Integer.BYTES)
+                            .putInt(body.checksum())
+                            .array());
+        } catch (IOException | RuntimeException e) {
+            localFailure = e;
+            throw e;
+        }
     }
 
     RequestBody sending(BlobStore.Body body) {

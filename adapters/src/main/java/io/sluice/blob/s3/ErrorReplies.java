@@ -16,6 +16,7 @@ final class ErrorReplies {
             // Only the store's own word proves a key absent; a 404 from a wrong URL or bucket does not.
             case "NoSuchKey", "NoSuchUpload" -> Kind.NOT_FOUND;
             case "SlowDown", "SlowDownRead", "SlowDownWrite" -> Kind.THROTTLED;
+            case "BadDigest", "XAmzContentChecksumMismatch" -> Kind.DAMAGED;
             // S3 sends these as 400, though they only mean that the connection was slow or cut.
             case "RequestTimeout", "IncompleteBody" -> Kind.UNKNOWN;
             default ->
@@ -23,6 +24,7 @@ final class ErrorReplies {
                     case 412 -> Kind.CONDITION_FAILED;
                     case 429 -> Kind.THROTTLED;
                     case 408, 409 -> Kind.UNKNOWN;
+                    case 501 -> Kind.REFUSED;
                     default -> reply.statusCode() >= 300 && reply.statusCode() < 500 ? Kind.REFUSED : Kind.UNKNOWN;
                 };
         };

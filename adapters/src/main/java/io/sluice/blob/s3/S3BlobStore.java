@@ -15,11 +15,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -29,6 +29,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /**
  * A {@link BlobStore} on any store that speaks S3. Each instance has its own connections. Against a store group, a
@@ -131,7 +132,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
                 "PUT " + key,
                 timeoutFor(body),
                 call -> holderOf(key)
-                        .putObject(request.build(), call.sending(body))
+                        .putObject(request.checksumCRC32C(call.checksumOf(body)).build(), call.sending(body))
                         .eTag());
     }
 
@@ -179,34 +180,41 @@ public final class S3BlobStore implements BlobStore, Closeable {
                 "start upload of " + key,
                 stallTimeout,
                 _ -> holderOf(key)
-                        .createMultipartUpload(request -> request.bucket(bucket).key(key))
+                        .createMultipartUpload(
+                                request -> request.bucket(bucket).key(key).checksumAlgorithm(ChecksumAlgorithm.CRC32_C))
                         .uploadId());
     }
 
     @Override
     public CompletableFuture<String> uploadPart(Upload upload, int partNumber, Body body) {
-        return Call.start(
-                threads,
-                "PUT part " + partNumber + " of " + upload.key(),
-                timeoutFor(body),
-                call -> holderOf(upload.key())
-                        .uploadPart(
-                                request -> request.bucket(bucket)
-                                        .key(upload.key())
-                                        .uploadId(upload.id())
-                                        .partNumber(partNumber),
-                                call.sending(body))
-                        .eTag());
+        return Call.start(threads, "PUT part " + partNumber + " of " + upload.key(), timeoutFor(body), call -> {
+            String checksum = call.checksumOf(body);
+            UploadPartRequest request = UploadPartRequest.builder()
+                    .bucket(bucket)
+                    .key(upload.key())
+                    .uploadId(upload.id())
+                    .partNumber(partNumber)
+                    .checksumCRC32C(checksum)
+                    .build();
+            // S3 wants both back when the upload is completed.
+            return checksum + " "
+                    + holderOf(upload.key())
+                            .uploadPart(request, call.sending(body))
+                            .eTag();
+        });
     }
 
     @Override
-    public CompletableFuture<Void> completeUpload(Upload upload, List<String> partEtags) {
-        List<CompletedPart> parts = IntStream.range(0, partEtags.size())
-                .mapToObj(i -> CompletedPart.builder()
-                        .partNumber(i + 1)
-                        .eTag(partEtags.get(i))
-                        .build())
-                .toList();
+    public CompletableFuture<Void> completeUpload(Upload upload, List<String> receipts) {
+        List<CompletedPart> parts = new ArrayList<>();
+        for (String receipt : receipts) {
+            String[] fields = receipt.split(" ", 2);
+            parts.add(CompletedPart.builder()
+                    .partNumber(parts.size() + 1)
+                    .checksumCRC32C(fields[0])
+                    .eTag(fields[1])
+                    .build());
+        }
         return start(
                 "complete upload of " + upload.key(),
                 COMPLETE_TIMEOUT,
@@ -244,6 +252,16 @@ public final class S3BlobStore implements BlobStore, Closeable {
                         .toList());
     }
 
+    @Override
+    public CompletableFuture<Boolean> keepsVersionsOf(String key) {
+        return Call.start(threads, "HEAD " + key, stallTimeout, _ -> {
+            String version = holderOf(key)
+                    .headObject(request -> request.bucket(bucket).key(key))
+                    .versionId();
+            return version != null && !version.equals("null");
+        });
+    }
+
     /** Requests under way fail. */
     @Override
     public void close() {
@@ -257,7 +275,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
         if (reply.errors().isEmpty()) return;
         S3Error first = reply.errors().getFirst();
         throw new BlobException(
-                Kind.UNKNOWN,
+                "AccessDenied".equals(first.code()) ? Kind.REFUSED : Kind.UNKNOWN,
                 reply.errors().size() + " keys were not deleted, such as " + first.key() + ": " + first.code(),
                 null);
     }

@@ -14,7 +14,7 @@ import software.amazon.awssdk.identity.spi.IdentityProviders;
 
 /**
  * Signs an upload's headers but not its body. The SDK does so over https, but over http it would read each body twice
- * to hash it. Every object carries its own checksum.
+ * to hash it. The signed headers hold its checksum.
  */
 final class UnsignedUploads implements AwsV4AuthScheme, AwsV4HttpSigner {
     private final AwsV4AuthScheme standard = AwsV4AuthScheme.create();

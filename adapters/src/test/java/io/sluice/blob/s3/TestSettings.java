@@ -8,6 +8,18 @@ import java.util.List;
 public final class TestSettings {
     private TestSettings() {}
 
+    public static S3Settings unsecured(URI endpoint, String bucket, String clientName) {
+        return new S3Settings(
+                List.of(endpoint),
+                S3Settings.DEFAULT_REGION,
+                bucket,
+                StoreCredentials.PLACEHOLDER.provider(),
+                clientName,
+                null,
+                S3Settings.DEFAULT_MAX_CONNECTIONS,
+                S3Settings.DEFAULT_STALL_TIMEOUT);
+    }
+
     public static S3Settings unsecured(List<URI> endpoints, String clientName) {
         return unsecured(endpoints, clientName, S3Settings.DEFAULT_MAX_CONNECTIONS);
     }

@@ -14,6 +14,7 @@ import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Seals;
 import io.sluice.replication.takeover.Succession;
+import io.sluice.runtime.Chore;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,19 +42,34 @@ public final class Janitor {
     /** The slot of the log's seal, for each writer that nobody needs any more. */
     private final Map<String, Long> finished = new HashMap<>();
 
+    private final List<Chore> chores;
+
     private Set<String> suspects = Set.of();
 
     public Janitor(NodeContext node) {
         this.node = node;
         this.requests = node.bucket().requests(Priority.CLEANUP, () -> true);
         this.seals = new Seals(node.fibers(), requests);
+        this.chores = Stream.generate(() -> new Chore(node.fibers(), node.cleanupGraceMillis()))
+                .limit(3)
+                .toList();
     }
 
     /** {@code inCatalog} only saves requests: a shard's objects go only if its owner record is the tombstone. */
     public void sweep(Predicate<ShardId> inCatalog) {
+        // A step that the store refuses holds up no other.
+        run(chores.get(0), this::sweepWriters);
+        run(
+                chores.get(1),
+                () -> requests.delete(requests.list(Keys.SHARDS).stream()
+                        .filter(ofDeletedShards(inCatalog))
+                        .toList()));
+        run(chores.get(2), () -> abortUploads(ofDeletedShards(inCatalog)));
+    }
+
+    private static void run(Chore chore, Runnable step) {
         try {
-            sweepWriters();
-            sweepDeletedShards(inCatalog);
+            chore.run(step);
         } catch (CorruptDataException | BlobException e) {
             LOG.error("cleanup stopped early: {}", e.getMessage());
         }
@@ -119,16 +136,17 @@ public final class Janitor {
         return head.entries().stream().allMatch(entry -> succession.isOver(entry.shard(), entry.term()));
     }
 
-    private void sweepDeletedShards(Predicate<ShardId> inCatalog) {
+    private Predicate<String> ofDeletedShards(Predicate<ShardId> inCatalog) {
         Map<ShardId, Boolean> deleted = new HashMap<>();
-        Predicate<String> ofDeletedShard = key -> {
+        return key -> {
             Keys.SegmentKey segment = Keys.parseSegmentKey(key);
             return segment != null
                     && !inCatalog.test(segment.shard())
                     && deleted.computeIfAbsent(segment.shard(), this::isRetired);
         };
-        requests.delete(
-                requests.list(Keys.SHARDS).stream().filter(ofDeletedShard).toList());
+    }
+
+    private void abortUploads(Predicate<String> ofDeletedShard) {
         requests.unfinishedUploads().stream()
                 .filter(upload -> ofDeletedShard.test(upload.key()))
                 .forEach(requests::abort);

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements PrimaryLink {
     @Override
     public void admit() {
+        String unsafe = writer.storeHealth().unsafe();
+        if (unsafe != null) throw SluiceException.rejected(unsafe);
         String refusal = tenure.refusal();
         if (refusal != null) throw SluiceException.rejected(refusal + "; retry with back-off");
     }

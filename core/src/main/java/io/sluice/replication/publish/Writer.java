@@ -5,6 +5,7 @@ import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.blob.StoreHealth;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Writer {
     private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
+    private static final long STUCK_MILLIS = 2_000;
 
     /** Hears of each stored head before the other nodes do. */
     @FunctionalInterface
@@ -79,6 +81,7 @@ public final class Writer {
         writer.startFiber(writer.publisher::run);
         writer.startFiber(writer.hints::sendHeartbeats);
         writer.startFiber(writer.cleanup::run);
+        writer.startFiber(writer::lookForSealWhileStuck);
         LOG.info("writer {} started", writer.id);
         return writer;
     }
@@ -191,6 +194,16 @@ public final class Writer {
         });
     }
 
+    /** A writer whose writes fail cannot meet its seal by writing. */
+    private void lookForSealWhileStuck() {
+        Requests requests = node.bucket().requests(Priority.URGENT, this::running);
+        while (running) {
+            node.fibers().sleep(STUCK_MILLIS / 2);
+            if (storeHealth().stuckWrite(STUCK_MILLIS) != null
+                    && Stored.head(requests, id).value().sealed()) onSealed("head");
+        }
+    }
+
     /** The layout changed, which may add or drop copies. */
     public void onLayout() {
         publisher.wake();
@@ -213,6 +226,10 @@ public final class Writer {
 
     long nextRefreshAfter(ShardId shard, long last, long intervalMillis) {
         return phases.nextAfter(last, intervalMillis, tenures.headMap(shard).size(), tenures.size());
+    }
+
+    StoreHealth storeHealth() {
+        return node.bucket().health();
     }
 
     Packer packer() {

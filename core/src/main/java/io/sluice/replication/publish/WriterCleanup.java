@@ -7,6 +7,7 @@ import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Succession;
+import io.sluice.runtime.Chore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.stream.LongStream;
 /**
  * Deletes what a running writer no longer needs: log slots, packs, and its shards' own objects. Every limit comes from
  * a head that is known to be stored, so a deposed writer that goes on cleaning deletes nothing that its successor
- * uses. Listings only suggest candidates.
+ * uses. Listings only suggest candidates. A step that the store refuses holds up no other.
  */
 final class WriterCleanup {
     /** Orphans are rare, and looking for them costs a request per shard. */
@@ -30,6 +31,10 @@ final class WriterCleanup {
     private final Requests requests;
     private final List<Released> released = new ArrayList<>();
     private final Map<Tenure, Long> sweptInRound = new HashMap<>();
+    private final Chore forgetting;
+    private final Chore sweeping;
+    private final Chore aborting;
+    private final Chore deleting;
     private long round;
 
     /** How many log slots and packs, together, are known to be deleted. */
@@ -39,6 +44,11 @@ final class WriterCleanup {
         this.node = node;
         this.writer = writer;
         this.requests = node.bucket().requests(Priority.CLEANUP, writer::running);
+        long patience = node.cleanupGraceMillis() / 2;
+        this.forgetting = new Chore(node.fibers(), patience);
+        this.sweeping = new Chore(node.fibers(), patience);
+        this.aborting = new Chore(node.fibers(), patience);
+        this.deleting = new Chore(node.fibers(), patience);
     }
 
     void onReleased(Tenure tenure) {
@@ -50,9 +60,9 @@ final class WriterCleanup {
         while (writer.running()) {
             node.fibers().sleep(node.cleanupGraceMillis() / 2);
             round++;
-            forgetReleased();
-            sweep();
-            deleteGarbage();
+            forgetting.run(this::forgetReleased);
+            sweeping.run(this::sweep);
+            deleting.run(this::deleteGarbage);
         }
     }
 
@@ -79,16 +89,20 @@ final class WriterCleanup {
                         round - sweptInRound.getOrDefault(tenure, round - ROUNDS_PER_SWEEP) >= ROUNDS_PER_SWEEP)
                 .toList();
         if (due.isEmpty()) return;
-        List<BlobStore.Upload> uploads = requests.unfinishedUploads();
         for (Tenure tenure : due) {
             sweptInRound.put(tenure, round);
             requests.list(Keys.segments(tenure.shard())).stream()
                     .filter(key -> mayJudge(tenure, key))
                     .forEach(tenure.checkpoints().retention()::onFound);
-            for (BlobStore.Upload upload : uploads) {
-                if (mayJudge(tenure, upload.key()) && !tenure.checkpoints().isUploading(upload.key()))
-                    requests.abort(upload);
-            }
+        }
+        aborting.run(() -> abortUploads(due));
+    }
+
+    private void abortUploads(List<Tenure> tenures) {
+        for (BlobStore.Upload upload : requests.unfinishedUploads()) {
+            if (tenures.stream()
+                    .anyMatch(tenure -> mayJudge(tenure, upload.key())
+                            && !tenure.checkpoints().isUploading(upload.key()))) requests.abort(upload);
         }
     }
 

@@ -89,7 +89,8 @@ final class FakeReplication {
                     copies,
                     primaries,
                     warmth,
-                    overloaded);
+                    overloaded,
+                    List.of());
         }
     }
 

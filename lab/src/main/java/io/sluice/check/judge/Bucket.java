@@ -85,6 +85,7 @@ final class Bucket {
         return object instanceof Head
                 || object instanceof Owner
                 || (object instanceof Slot slot && slot.equals(seals.get(slot.writer())))
+                || object.key().startsWith("probes/")
                 || object.key().startsWith("definitions/")
                 || List.of("catalog", "probe").contains(object.key());
     }

@@ -1,5 +1,6 @@
 package io.sluice.index.folder;
 
+import io.sluice.binary.Crc32c;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,11 +18,6 @@ import java.util.zip.CRC32C;
  */
 final class StripeProgress {
     static final String RECORD_SUFFIX = ".partial";
-    /** Polynomials have x⁰ in the highest bit, as in CRC-32C itself. */
-    private static final int POLYNOMIAL = 0x82F63B78;
-
-    private static final int ONE = 1 << 31;
-
     final long start;
     final long end;
     private final CRC32C checksum;
@@ -72,7 +68,7 @@ final class StripeProgress {
         int checksum = 0;
         for (StripeProgress stripe : stripes) {
             long bytes = stripe.position() - stripe.start;
-            checksum = shift(checksum, bytes) ^ (int) stripe.checksum.getValue();
+            checksum = Crc32c.join(checksum, (int) stripe.checksum.getValue(), bytes);
             length += bytes;
         }
         return new IndexFile(name, length, checksum);
@@ -85,26 +81,5 @@ final class StripeProgress {
     void add(byte[] bytes, int offset, int length) {
         checksum.update(bytes, offset, length);
         position.addAndGet(length);
-    }
-
-    /** What a checksum contributes to that of a text which goes on for so many more bytes. */
-    private static int shift(int checksum, long bytes) {
-        int shifted = checksum;
-        int factor = ONE >>> Byte.SIZE;
-        for (long left = bytes; left > 0 && shifted != 0; left >>= 1) {
-            if ((left & 1) != 0) shifted = multiply(shifted, factor);
-            factor = multiply(factor, factor);
-        }
-        return shifted;
-    }
-
-    private static int multiply(int a, int b) {
-        int product = 0;
-        int term = b;
-        for (int bit = ONE; bit != 0; bit >>>= 1) {
-            if ((a & bit) != 0) product ^= term;
-            term = (term & 1) == 0 ? term >>> 1 : (term >>> 1) ^ POLYNOMIAL;
-        }
-        return product;
     }
 }

@@ -2,8 +2,6 @@ package io.sluice.sim.scale;
 
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
-import io.sluice.blob.ConditionalWriteCheck;
-import io.sluice.blob.Priority;
 import io.sluice.catalog.BucketCatalog;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.NodeStatus;
@@ -71,7 +69,6 @@ final class SizedNode implements ShardHost {
     void start(Runnable join) {
         fibers.start(() -> {
             BucketCatalog catalog = new BucketCatalog(fibers, context.bucket());
-            ConditionalWriteCheck.run(context.bucket().requests(Priority.URGENT, () -> true));
             replication.start();
             fibers.start(this::tendBucket);
             join.run();
@@ -94,7 +91,8 @@ final class SizedNode implements ShardHost {
                 replication.copies(),
                 replication.primaries(),
                 NodeStatus.WARM,
-                false);
+                false,
+                List.of());
     }
 
     @Override

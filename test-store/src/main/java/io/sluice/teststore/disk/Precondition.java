@@ -22,6 +22,13 @@ public record Precondition(
         return given.equals("*") || given.equals(etag) || etag.equals('"' + given + '"');
     }
 
+    /** Throws if it fails now, and otherwise asks for nothing more. */
+    public Precondition judgedOnArrival() {
+        S3Error violation = violationBy(seenOnArrival, 0);
+        if (violation != null) throw violation;
+        return NONE;
+    }
+
     @Nullable
     S3Error violationBy(@Nullable StoredObject current, long nowMs) {
         if (current == null) return ifMatch == null ? null : S3Error.noSuchKey();

@@ -1,6 +1,7 @@
 package io.sluice.teststore.fault;
 
 import io.sluice.teststore.fault.Fate.Mishap;
+import io.sluice.teststore.protocol.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides the fate of each request. The same seed, rules and sequence of requests give the same fates. Thread-safe. */
 public final class FaultInjector {
@@ -50,9 +53,10 @@ public final class FaultInjector {
         share = fraction;
     }
 
-    public synchronized Fate decide(String client, String method, boolean write, List<String> keys) {
+    public synchronized Fate decide(String client, Operation operation, List<String> keys) {
+        boolean write = operation.isWrite();
         Supplier<List<Active>> selection = () -> rules.stream()
-                .filter(active -> active.rule.selects(client, method, keys))
+                .filter(active -> active.rule.selects(client, operation, keys))
                 .toList();
         List<Active> selected = selection.get();
         long lateWriteMs = selected.stream()
@@ -62,6 +66,15 @@ public final class FaultInjector {
                 .orElse(DEFAULT_LATE_WRITE_MS);
         return new Fate(
                 mishap(selected, write),
+                selected.stream()
+                        .map(active -> active.rule.error())
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null),
+                selected.stream()
+                        .flatMap(active -> Stream.ofNullable(active.rule.quirks()))
+                        .flatMap(List::stream)
+                        .collect(Collectors.toSet()),
                 write && selected.stream().anyMatch(active -> active.rule.hold()),
                 latency.draw(write, random).plusMillis(largest(selected, FaultRule::latencyMs)),
                 Duration.ofMillis(random.nextLong(lateWriteMs / 2, lateWriteMs + 1)),
@@ -80,6 +93,7 @@ public final class FaultInjector {
         if (!admit(selected)) return Mishap.THROTTLED;
         if (strikes(selected, FaultRule::errorRate)) return Mishap.ERROR;
         if (!write) return strikes(selected, FaultRule::cutBodyRate) ? Mishap.CUT_BODY : Mishap.NONE;
+        if (strikes(selected, FaultRule::flipBitRate)) return Mishap.FLIPPED_BIT;
         if (strikes(selected, FaultRule::lateWriteRate)) return Mishap.LATE_WRITE;
         return strikes(selected, FaultRule::lostReplyRate) ? Mishap.LOST_REPLY : Mishap.NONE;
     }

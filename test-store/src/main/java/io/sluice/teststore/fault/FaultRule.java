@@ -2,6 +2,8 @@ package io.sluice.teststore.fault;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.sluice.json.Json;
+import io.sluice.teststore.protocol.Operation;
+import io.sluice.teststore.protocol.S3Error;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -13,8 +15,13 @@ import org.jspecify.annotations.Nullable;
 public record FaultRule(
         @Nullable List<String> clients,
         @Nullable List<String> methods,
+        @Nullable List<Operation> operations,
         @Nullable Pattern keyPattern,
         double errorRate,
+        @Nullable Integer errorStatus,
+        @Nullable String errorCode,
+        double flipBitRate,
+        @Nullable List<Quirk> quirks,
         double lostReplyRate,
         double lateWriteRate,
         @Nullable Long lateWriteMs,
@@ -33,6 +40,10 @@ public record FaultRule(
 
     public FaultRule {
         requireWithin("errorRate", errorRate, 0, 1);
+        requireWithin("errorStatus", errorStatus, 400, 599);
+        requireWithin("flipBitRate", flipBitRate, 0, 1);
+        if (quirks != null && quirks.stream().anyMatch(Objects::isNull))
+            throw new IllegalArgumentException("a quirk must be a name");
         requireWithin("lostReplyRate", lostReplyRate, 0, 1);
         requireWithin("lateWriteRate", lateWriteRate, 0, 1);
         requireWithin("cutBodyRate", cutBodyRate, 0, 1);
@@ -62,14 +73,22 @@ public record FaultRule(
         }
     }
 
-    boolean selects(String client, String method, List<String> keys) {
+    boolean selects(String client, Operation operation, List<String> keys) {
         return (clients == null || clients.contains(client))
-                && (methods == null || methods.contains(method))
+                && (methods == null || methods.contains(operation.method()))
+                && (operations == null || operations.contains(operation))
                 && (keyPattern == null || keys.stream().anyMatch(keyPattern.asPredicate()));
     }
 
     boolean selectsEverything() {
-        return clients == null && methods == null && keyPattern == null;
+        return clients == null && methods == null && operations == null && keyPattern == null;
+    }
+
+    /** The reply for {@link #errorRate}, unless it is the usual one. */
+    @Nullable
+    S3Error error() {
+        if (errorStatus == null) return null;
+        return new S3Error(errorStatus, Objects.requireNonNullElse(errorCode, "AccessDenied"), "An injected fault.");
     }
 
     private Stream<FaultRule> withInner() {

@@ -34,6 +34,8 @@ public final class Payload {
     private final Exchange exchange;
     private final long length;
     private final boolean framed;
+    private long flipAt = -1;
+    private boolean checked = true;
     private final Map<String, String> trailers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
     public Payload(Exchange exchange) {
@@ -43,6 +45,15 @@ public final class Payload {
         if (declared == null) throw new S3Error(411, "MissingContentLength", "The body's length must be given.");
         length = S3Request.number("the body's length", declared, 0, Long.MAX_VALUE);
         if (length > MAX_BYTES) throw new S3Error(400, "EntityTooLarge", "One request may carry 5 GiB at most.");
+    }
+
+    /** Damages the body as if in transit, that far into it. */
+    public void flipABit(double fraction) {
+        flipAt = (long) (length * fraction);
+    }
+
+    public void ignoreChecksums() {
+        checked = false;
     }
 
     public Xml readXml() throws IOException {
@@ -89,6 +100,8 @@ public final class Payload {
             int size = (int) Math.min(left, pacer.chunkBytes());
             if (buffer.length < size) buffer = new byte[size];
             if (in.readNBytes(buffer, 0, size) < size) throw wrongLength();
+            long flipHere = flipAt - (length - left);
+            if (flipHere >= 0 && flipHere < size) buffer[(int) flipHere] ^= 1;
             if (md5 != null) md5.update(buffer, 0, size);
             if (sha256 != null) sha256.update(buffer, 0, size);
             receiver.accept(ByteBuffer.wrap(buffer, 0, size));
@@ -105,7 +118,7 @@ public final class Payload {
 
     private void verify(String header, String actual) {
         String declared = trailers.getOrDefault(header, exchange.header(header));
-        if (declared != null && !declared.equals(actual))
+        if (checked && declared != null && !declared.equals(actual))
             throw new S3Error(400, "BadDigest", "The body does not match its " + header + ".");
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.sluice.teststore.fault.Fate.Mishap;
+import io.sluice.teststore.protocol.Operation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -21,7 +22,7 @@ class FaultInjectorTest {
         FaultInjector faults = new FaultInjector(Latency.STANDARD, 0, 1, nanos::get);
         for (boolean write : new boolean[] {true, false}) {
             long[] micros = LongStream.range(0, 100_000)
-                    .map(_ -> faults.decide("a", "PUT", write, List.of("k"))
+                    .map(_ -> faults.decide("a", write ? Operation.PUT_OBJECT : Operation.GET_OBJECT, List.of("k"))
                                     .latency()
                                     .toNanos()
                             / 1000)
@@ -62,8 +63,8 @@ class FaultInjectorTest {
     private List<Mishap> mishaps(long seed) throws IOException {
         FaultInjector faults = new FaultInjector(Latency.NONE, 0, seed, nanos::get);
         faults.replace(rules("{\"errorRate\":0.1,\"lostReplyRate\":0.1}"));
-        return Stream.generate(
-                        () -> faults.decide("a", "PUT", true, List.of("k")).mishap())
+        return Stream.generate(() ->
+                        faults.decide("a", Operation.PUT_OBJECT, List.of("k")).mishap())
                 .limit(10_000)
                 .toList();
     }
@@ -73,7 +74,7 @@ class FaultInjectorTest {
     }
 
     private static long admitted(FaultInjector faults, String client) {
-        return Stream.generate(() -> faults.decide(client, "GET", false, List.of("k")))
+        return Stream.generate(() -> faults.decide(client, Operation.GET_OBJECT, List.of("k")))
                 .limit(1000)
                 .filter(fate -> fate.mishap() == Mishap.NONE)
                 .count();

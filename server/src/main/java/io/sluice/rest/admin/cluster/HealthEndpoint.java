@@ -118,6 +118,13 @@ public final class HealthEndpoint {
                 .put("number_of_in_flight_fetch", 0)
                 .put("task_max_waiting_in_queue_millis", 0)
                 .put("active_shards_percent_as_number", health.activePercent());
+        // Absent while there are none, since some clients refuse a field that they do not know.
+        health.nodes()
+                .forEach((name, node) -> node.problems()
+                        .forEach(problem -> json.withArray("problems")
+                                .addObject()
+                                .put("node", name)
+                                .put("reason", problem.reason())));
         if (level == 0) return json;
         ObjectNode indices = json.putObject("indices");
         for (ClusterHealth one : health.byIndex()) {

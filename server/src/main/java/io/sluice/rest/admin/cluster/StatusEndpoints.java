@@ -83,6 +83,8 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch) {
                 .put("copies", status.copies().size())
                 .put("free_disk_bytes", status.freeDiskBytes())
                 .put("disk_bytes", status.totalDiskBytes());
+        ArrayNode problems = out.putArray("problems");
+        status.problems().forEach(problem -> problems.add(problem.reason()));
     }
 
     private static void describe(ShardHealth shard, ObjectNode out) {

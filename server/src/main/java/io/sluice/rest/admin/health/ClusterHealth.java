@@ -64,12 +64,20 @@ public record ClusterHealth(
         return layout.epoch() > 0;
     }
 
+    /** A node's problem counts against every index, since any of them may come to need that node. */
     public Status status() {
-        return hasController()
-                ? shards().map(ShardHealth::status)
-                        .max(Comparator.naturalOrder())
-                        .orElse(Status.GREEN)
-                : Status.RED;
+        if (!hasController() || shards().anyMatch(this::writesAreStopped)) return Status.RED;
+        Status best =
+                nodes.values().stream().allMatch(node -> node.problems().isEmpty()) ? Status.GREEN : Status.YELLOW;
+        return Stream.concat(Stream.of(best), shards().map(ShardHealth::status))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private boolean writesAreStopped(ShardHealth shard) {
+        String primary = shard.primary().node();
+        NodeStatus node = primary == null ? null : nodes.get(primary);
+        return node != null && node.problems().stream().anyMatch(NodeStatus.Problem::stopsWrites);
     }
 
     public long count(Copy.State state) {

@@ -93,7 +93,8 @@ class ClusterHealthTest {
                 replica(serving).copies(),
                 List.of(new PrimaryStatus(SHARD, state, 1, APPLIED, 0)),
                 NodeStatus.WARM,
-                false);
+                false,
+                List.of());
     }
 
     private static NodeStatus replica(boolean serving) {
@@ -107,6 +108,7 @@ class ClusterHealthTest {
                 List.of(new CopyStatus(SHARD, APPLIED, APPLIED, serving, 0, 0, 0, 0, 0, null)),
                 List.of(),
                 NodeStatus.WARM,
-                false);
+                false,
+                List.of());
     }
 }

@@ -1,0 +1,69 @@
+package io.sluice.blob;
+
+/** An errand's run of failed tries, which ends when the errand does. For fibers only. */
+public final class Trouble implements AutoCloseable {
+    private final StoreHealth health;
+    private final Errand errand;
+    private final Priority priority;
+    private long sinceMillis;
+    private int failures;
+    private String cause = "";
+    private int blamedFromFailure = Integer.MAX_VALUE;
+
+    Trouble(StoreHealth health, Errand errand, Priority priority) {
+        this.health = health;
+        this.errand = errand;
+        this.priority = priority;
+    }
+
+    public Errand errand() {
+        return errand;
+    }
+
+    /**
+     * Another node has just done the like. The store may simply have recovered, so that counts against this node only once a
+     * later try of its own has failed.
+     */
+    public void onWorkedElsewhere(boolean failedHereSince) {
+        blamedFromFailure = Math.min(blamedFromFailure, failedHereSince ? failures : failures + 2);
+    }
+
+    public boolean isOnlyHere() {
+        return failures >= blamedFromFailure;
+    }
+
+    void onFailure(String why, long nowMillis) {
+        cause = why;
+        if (failures++ > 0) return;
+        sinceMillis = nowMillis;
+        health.add(this);
+    }
+
+    int failures() {
+        return failures;
+    }
+
+    long sinceMillis() {
+        return sinceMillis;
+    }
+
+    boolean isUrgent() {
+        return priority == Priority.URGENT;
+    }
+
+    String cause() {
+        return cause;
+    }
+
+    /** A 503 SlowDown ends the run too: the store is busy, not broken. */
+    void clear() {
+        if (failures > 0) health.remove(this);
+        failures = 0;
+        blamedFromFailure = Integer.MAX_VALUE;
+    }
+
+    @Override
+    public void close() {
+        clear();
+    }
+}

@@ -1,0 +1,39 @@
+package io.sluice.probe;
+
+import io.sluice.blob.BlobStore.Condition;
+import io.sluice.blob.Requests;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What racing both kinds of condition on one new key showed.
+ *
+ * @param flaw null if none was seen
+ * @param rivals how many creations had the chance to be a second winner
+ */
+record Atomicity(@Nullable String flaw, int rivals) {
+    private static final int REPLACERS = 3;
+
+    static Atomicity test(Fibers fibers, Requests requests, String key, int creators) {
+        Moment start = Moment.now(fibers);
+        Race created = Race.run(fibers, requests, key, Condition.ABSENT, creators);
+        if (created.winners().isEmpty()) return new Atomicity(null, 0);
+        String flaw = flawIn(created, "If-None-Match");
+        if (flaw == null) {
+            Condition unchanged = new Condition.Matches(created.winners().getFirst());
+            flaw = flawIn(Race.run(fibers, requests, key, unchanged, REPLACERS), "If-Match");
+        }
+        // After a long pause, a sweep may have deleted the key between two honest winners.
+        return start.ageMillis() > ProbeKeys.KEPT_MILLIS / 2
+                ? new Atomicity(null, 0)
+                : new Atomicity(flaw, created.judged() - 1);
+    }
+
+    private static @Nullable String flawIn(Race race, String header) {
+        if (race.winners().size() < 2) return null;
+        return "the blob store's conditional writes are not atomic: "
+                + race.winners().size() + " PUTs with " + header
+                + " raced for one key and all won, as happens on MinIO with more than one pool. Acknowledged writes could be lost";
+    }
+}

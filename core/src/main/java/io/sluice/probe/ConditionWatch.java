@@ -1,0 +1,95 @@
+package io.sluice.probe;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.StoreHealth;
+import io.sluice.cluster.ClusterView;
+import io.sluice.format.Keys;
+import io.sluice.runtime.Fibers;
+import io.sluice.transport.Broadcast;
+import io.sluice.transport.Transport;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out that a store's conditions have stopped being atomic, as when a pool is added to MinIO, and then stops every
+ * node's writes until it restarts. A node that writes tests for itself, so that this needs no controller. An idle cluster
+ * can afford one test in all, which is the controller's.
+ */
+public final class ConditionWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(ConditionWatch.class);
+    private static final Transport.Action UNSAFE = new Transport.Action("probe.unsafe", Transport.Lane.CONTROL);
+    private static final long LONGEST_PERIOD_MILLIS = 60_000;
+    private static final long SHORTEST_PERIOD_MILLIS = 10_000;
+    private static final long TELL_AGAIN_MILLIS = 1_000;
+    /** With the rest of a test this makes ten requests, and two equal pools pass once in 32 times. */
+    private static final int RACERS = 6;
+
+    private final Fibers fibers;
+    private final Bucket bucket;
+    private final Transport transport;
+    private final ClusterView cluster;
+    private final ProbeKeys keys;
+
+    public ConditionWatch(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster) {
+        this.fibers = fibers;
+        this.bucket = bucket;
+        this.transport = transport;
+        this.cluster = cluster;
+        this.keys = new ProbeKeys(fibers, bucket);
+        transport.register(
+                UNSAFE,
+                (_, request) -> fibers.supply(() -> {
+                    condemn(new Decoder(request).string());
+                    return new byte[0];
+                }));
+    }
+
+    /** Tests once in each period, which is held between 10 s and a minute. */
+    public void run(long periodMillis) {
+        StoreHealth health = bucket.health();
+        long writesSeen = health.conditionalWrites();
+        while (true) {
+            fibers.sleep(Math.clamp(periodMillis, SHORTEST_PERIOD_MILLIS, LONGEST_PERIOD_MILLIS));
+            if (health.unsafe() != null) return;
+            boolean isController = cluster.layout().controller().equals(cluster.localNode());
+            if (isController) keys.sweepIfDue();
+            if (!isController && health.conditionalWrites() == writesSeen) continue;
+            writesSeen = health.conditionalWrites();
+            String key = Keys.newProbe(fibers.random());
+            String flaw = Atomicity.test(fibers, bucket.requests(Priority.URGENT, () -> true), key, RACERS)
+                    .flaw();
+            keys.discard(key);
+            if (flaw == null) continue;
+            condemn(flaw);
+            tellEveryNode(flaw);
+        }
+    }
+
+    private void condemn(String flaw) {
+        String reason = flaw + ", so no write is taken. Repair the store and restart the nodes";
+        LOG.error(reason);
+        bucket.health().condemn(reason);
+    }
+
+    /** Once each: a node that starts later has tested the store itself, which may be repaired by then. */
+    private void tellEveryNode(String flaw) {
+        Set<String> untold = new TreeSet<>(cluster.layout().nodes().keySet());
+        untold.remove(cluster.localNode());
+        while (!untold.isEmpty()) {
+            untold.removeAll(fibers.await(Broadcast.call(
+                            transport,
+                            List.copyOf(untold),
+                            UNSAFE,
+                            new Encoder().string(flaw).toBytes()))
+                    .keySet());
+            fibers.sleep(TELL_AGAIN_MILLIS);
+            untold.retainAll(cluster.layout().nodes().keySet());
+        }
+    }
+}

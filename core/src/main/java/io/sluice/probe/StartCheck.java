@@ -1,0 +1,182 @@
+package io.sluice.probe;
+
+import io.sluice.binary.Crc32c;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobException.Kind;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.BlobStore.Blob;
+import io.sluice.blob.BlobStore.Body;
+import io.sluice.blob.BlobStore.Condition;
+import io.sluice.blob.BlobStore.Upload;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Concatenation;
+import io.sluice.blob.Errand;
+import io.sluice.blob.GiveUp;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.runtime.Fibers;
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Tries every kind of request that Sluice relies on, both where it must succeed and where it must fail. */
+public final class StartCheck {
+    private static final int RACERS = 8;
+    /** In each of two series. Two equal pools then pass less than once in a million starts. */
+    private static final int RIVALS = 2 * (RACERS - 1);
+
+    private static final long RETRY_MILLIS = 250;
+
+    private final Fibers fibers;
+    private final Requests requests;
+    private final List<String> keys = new ArrayList<>();
+    private boolean failed;
+
+    private StartCheck(Fibers fibers, Bucket bucket) {
+        this.fibers = fibers;
+        this.requests = bucket.requests(Priority.URGENT, () -> !failed).givingUp(GiveUp.IF_REFUSED);
+    }
+
+    /** Waits for a store that is down, and throws {@link IllegalStateException} for one that is unfit. */
+    public static void run(Fibers fibers, Bucket bucket) {
+        StartCheck check = new StartCheck(fibers, bucket);
+        try {
+            check.sideBySide(List.of(
+                    check::conditions,
+                    check::checksums,
+                    check::uploads,
+                    check::refusedUploads,
+                    check::listings,
+                    check::races,
+                    check::races));
+            check.requests.delete(check.keys);
+        } catch (BlobException e) {
+            throw unfit("the blob store refuses this node: " + e.getMessage());
+        }
+    }
+
+    /** The first failure stops the others. */
+    private void sideBySide(List<Runnable> checks) {
+        CompletableFuture<Void> outcome = new CompletableFuture<>();
+        List<CompletableFuture<Void>> running = checks.stream().map(fibers::run).toList();
+        running.forEach(check -> check.whenComplete((_, failure) -> {
+            if (failure != null) outcome.completeExceptionally(failure);
+        }));
+        try {
+            fibers.await(CompletableFuture.anyOf(
+                    outcome, CompletableFuture.allOf(running.toArray(CompletableFuture<?>[]::new))));
+        } catch (RuntimeException e) {
+            failed = true;
+            throw e;
+        }
+    }
+
+    private void conditions() {
+        String key = newKey();
+        String first = write(key, "first", Condition.ABSENT);
+        requireRefused(key, Condition.ABSENT, "If-None-Match");
+        write(key, "second", new Condition.Matches(first));
+        requireRefused(key, new Condition.Matches(first), "If-Match");
+        Blob read = requests.get(key);
+        if (read == null || !Arrays.equals(read.bytes(), bytes("second")))
+            throw unfit("the blob store does not return what was last written to a key");
+        // A takeover goes by the ETag of a read, and a writer by that of its own write.
+        write(key, "third", new Condition.Matches(read.etag()));
+    }
+
+    private String write(String key, String text, Condition condition) {
+        if (requests.write(key, bytes(text), condition) instanceof Requests.Outcome.Won won) return won.etag();
+        throw unfit("the blob store refuses a conditional write that it should accept");
+    }
+
+    private void requireRefused(String key, Condition condition, String header) {
+        try {
+            requests.send(
+                    new Errand(Errand.Verb.PUT, key, 0), store -> store.put(key, Body.of(bytes("wrong")), condition));
+        } catch (BlobException e) {
+            if (e.kind() == Kind.CONDITION_FAILED) return;
+            throw e;
+        }
+        throw unfit("the blob store ignores conditional writes: a PUT with a failing " + header
+                + " succeeded. Acknowledged writes could be lost");
+    }
+
+    private void races() {
+        for (int rivals = 0; rivals < RIVALS; ) {
+            Atomicity found = Atomicity.test(fibers, requests, newKey(), RACERS);
+            if (found.flaw() != null) throw unfit(found.flaw());
+            rivals += found.rivals();
+            if (found.rivals() < RACERS - 1) fibers.sleep(fibers.random().nextLong(RETRY_MILLIS, 4 * RETRY_MILLIS));
+        }
+    }
+
+    private void checksums() {
+        String key = newKey();
+        requireChecked(new Errand(Errand.Verb.PUT, key, 0), store -> store.put(key, damaged(), Condition.NONE));
+    }
+
+    private void uploads() {
+        String key = newKey();
+        Concatenation content = new Concatenation();
+        content.add(bytes("a part"));
+        requests.putInParts(key, content);
+        if (!Arrays.equals(requests.read(key, 2, 3), bytes("par")))
+            throw unfit("the blob store returns the wrong range of an object");
+        if (requests.send(new Errand(Errand.Verb.GET, key, 0), store -> store.keepsVersionsOf(key)))
+            throw unfit(
+                    "the bucket has versioning on, so it would keep a million old heads every 12 days and cleanup would free nothing. Suspend versioning");
+    }
+
+    private void refusedUploads() {
+        String key = newKey();
+        Errand errand = new Errand(Errand.Verb.UPLOAD, key, 0);
+        Upload upload = new Upload(key, requests.send(errand, store -> store.startUpload(key)));
+        requireChecked(errand, store -> store.uploadPart(upload, 1, damaged()));
+        requests.abort(upload);
+    }
+
+    private void requireChecked(Errand errand, Function<BlobStore, CompletableFuture<String>> sendDamaged) {
+        try {
+            requests.givingUp((kind, _) -> kind != Kind.UNKNOWN).send(errand, sendDamaged);
+        } catch (BlobException e) {
+            // Stores differ in their word for it. One that refuses sound bodies too fails another check.
+            if (e.kind() == Kind.DAMAGED || e.kind() == Kind.REFUSED) return;
+            throw e;
+        }
+        throw unfit("the blob store ignores checksums: it accepted " + errand.verb()
+                + " with a wrong x-amz-checksum-crc32c. A write could be acknowledged and be unreadable");
+    }
+
+    private void listings() {
+        requests.list(Keys.newProbe(fibers.random()) + "/");
+        requests.unfinishedUploads();
+        // Without s3:ListBucket, S3 answers 403 for a key that is absent.
+        requests.get(Keys.newProbe(fibers.random()));
+    }
+
+    private String newKey() {
+        keys.add(Keys.newProbe(fibers.random()));
+        return keys.getLast();
+    }
+
+    private static Body damaged() {
+        Concatenation body = new Concatenation();
+        byte[] bytes = bytes("damaged");
+        body.add((_, _) -> new ByteArrayInputStream(bytes), bytes.length, ~Crc32c.of(bytes));
+        return body;
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static IllegalStateException unfit(String reason) {
+        return new IllegalStateException(
+                reason + ". This node will not start; docs/blob-store.md says what a store must do.");
+    }
+}

@@ -1,0 +1,130 @@
+package io.sluice.probe;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Concatenation;
+import io.sluice.blob.Errand;
+import io.sluice.blob.GiveUp;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.blob.Trouble;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.format.Keys;
+import io.sluice.runtime.Fibers;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds out whose fault it is that an urgent write keeps failing, by asking another node to try the like. If that works,
+ * this node reports that it cannot use the store, and loses its primaries. If not, moving them would only add failovers to
+ * the outage.
+ */
+public final class WriteTrials {
+    private static final Transport.Action TRY = new Transport.Action("probe.write", Transport.Lane.CONTROL);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final long STUCK_MILLIS = 1_000;
+    private static final long LOOK_EVERY_MILLIS = 250;
+    private static final long LONGEST_GAP_MILLIS = 8_000;
+    /** Enough to show a slow link. */
+    private static final int MAX_BYTES = 4 << 20;
+
+    private final Fibers fibers;
+    private final Bucket bucket;
+    private final Transport transport;
+    private final ClusterView cluster;
+    private final ProbeKeys keys;
+    private boolean convalescing;
+
+    public WriteTrials(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster) {
+        this.fibers = fibers;
+        this.bucket = bucket;
+        this.transport = transport;
+        this.cluster = cluster;
+        this.keys = new ProbeKeys(fibers, bucket);
+        transport.register(
+                TRY,
+                (_, request) -> fibers.supply(() -> {
+                    Decoder in = new Decoder(request);
+                    Errand errand = new Errand(in.choice(Errand.Verb.values()), in.string(), in.number());
+                    return new Encoder().flag(worksAtOnce(errand)).toBytes();
+                }));
+    }
+
+    public void run() {
+        long gap = LOOK_EVERY_MILLIS;
+        while (true) {
+            fibers.sleep(LOOK_EVERY_MILLIS);
+            Trouble stuck = bucket.health().stuckWrite(STUCK_MILLIS);
+            if (stuck == null) {
+                gap = LOOK_EVERY_MILLIS;
+            } else if (convalescing) {
+                stuck.onWorkedElsewhere(true);
+            } else {
+                if (!stuck.isOnlyHere() && worksElsewhere(stuck.errand()))
+                    stuck.onWorkedElsewhere(!worksAtOnce(stuck.errand()));
+                if (stuck.isOnlyHere()) convalesce(stuck.errand());
+                fibers.sleep(gap);
+                gap = Math.min(LONGEST_GAP_MILLIS, 2 * gap);
+            }
+        }
+    }
+
+    private boolean worksElsewhere(Errand errand) {
+        Layout layout = cluster.layout();
+        List<String> peers = layout.nodes().keySet().stream()
+                .filter(node -> layout.isAlive(node) && !node.equals(cluster.localNode()))
+                .toList();
+        if (peers.isEmpty()) return false;
+        String peer = peers.get(fibers.random().nextInt(peers.size()));
+        String peersKey = errand.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer);
+        byte[] request = new Encoder()
+                .number(errand.verb().ordinal())
+                .string(peersKey)
+                .number(errand.size())
+                .toBytes();
+        CompletableFuture<byte[]> reply = transport.call(peer, TRY, request, TIMEOUT);
+        fibers.waitFor(reply, Fibers.FOREVER);
+        return !reply.isCompletedExceptionally() && new Decoder(reply.join()).flag();
+    }
+
+    /** A node that has lost its primaries writes nothing, and would look well. So it tries on until a write works. */
+    private void convalesce(Errand errand) {
+        convalescing = true;
+        fibers.start(() -> {
+            imitate(errand, bucket.requests(Priority.URGENT, () -> true));
+            convalescing = false;
+        });
+    }
+
+    private boolean worksAtOnce(Errand errand) {
+        long deadline = fibers.millis() + TIMEOUT.toMillis();
+        try {
+            imitate(
+                    errand,
+                    bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline)
+                            .givingUp(GiveUp.AT_ONCE));
+            return true;
+        } catch (BlobException | CancellationException _) {
+            return false;
+        }
+    }
+
+    /** The key ends as the real one does, since stores and proxies have rules by name. */
+    private void imitate(Errand errand, Requests requests) {
+        String key = Keys.newProbe(fibers.random()) + "/" + errand.key();
+        Concatenation content = new Concatenation();
+        content.add(new byte[Math.clamp(errand.size(), 1, MAX_BYTES)]);
+        try {
+            if (errand.verb() == Errand.Verb.UPLOAD) requests.putInParts(key, content);
+            else requests.putWhole(key, content);
+        } finally {
+            keys.discard(key);
+        }
+    }
+}

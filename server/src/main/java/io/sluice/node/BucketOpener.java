@@ -1,0 +1,57 @@
+package io.sluice.node;
+
+import io.sluice.blob.BlobException;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.GiveUp;
+import io.sluice.blob.Priority;
+import io.sluice.catalog.BucketCatalog;
+import io.sluice.coordinator.ClusterClaims;
+import io.sluice.format.Keys;
+import io.sluice.probe.StartCheck;
+import io.sluice.runtime.Fibers;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Makes sure that a starting node's bucket is its cluster's, and that the store is fit for use. For fibers only. */
+record BucketOpener(Fibers fibers, Bucket bucket, ShardDisk disk, Supplier<@Nullable String> runningCluster) {
+    /** Waits for a store that is down, and throws for the wrong bucket or an unfit store. */
+    BucketCatalog open() {
+        String onDisk = fibers.call(() -> Optional.ofNullable(disk.cluster())).orElse(null);
+        // A bucket that is not this cluster's is left as it was.
+        if (!hasCatalog()) {
+            if (onDisk != null) throw notTheDisks(onDisk, "is empty");
+            String running =
+                    fibers.call(() -> Optional.ofNullable(runningCluster.get())).orElse(null);
+            // Those nodes may have started at the same time as this one, on this bucket.
+            if (running != null && !hasCatalog())
+                throw new IllegalStateException(ClusterClaims.mixUp(running, "is empty"));
+            // Nodes that race to create the catalog rely on the store's conditions.
+            StartCheck.run(fibers, bucket);
+            return new BucketCatalog(fibers, bucket);
+        }
+        // The catalog comes first: nothing is written to a bucket in a format that this release cannot read.
+        BucketCatalog catalog = new BucketCatalog(fibers, bucket);
+        String inBucket = catalog.current().clusterUuid();
+        if (onDisk != null && !onDisk.equals(inBucket)) throw notTheDisks(onDisk, "holds cluster " + inBucket);
+        StartCheck.run(fibers, bucket);
+        return catalog;
+    }
+
+    private boolean hasCatalog() {
+        try {
+            return bucket.requests(Priority.URGENT, () -> true)
+                            .givingUp(GiveUp.IF_REFUSED)
+                            .get(Keys.CATALOG)
+                    != null;
+        } catch (BlobException e) {
+            throw new IllegalStateException("the blob store refuses this node", e);
+        }
+    }
+
+    private IllegalStateException notTheDisks(String onDisk, String inBucket) {
+        return new IllegalStateException(
+                "the folder " + disk.directory() + " belongs to cluster " + onDisk + ", but the bucket " + inBucket
+                        + ". Check --store-url and --bucket. To move this node to another cluster, empty its folder.");
+    }
+}
