@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 public interface Transport {
     /**
      * Sends a request at most once. A call to this node itself skips the network. The future completes on an I/O thread,
-     * and fails with the handler's {@link SluiceException} or with {@link UnreachableException}. Cancelling it, or its
+     * and fails with the handler's {@link SluiceException} or with {@link UnreachableException} or a {@link DroppedReply}. Cancelling it, or its
      * timeout, cancels the handler's future.
      */
     CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout);

@@ -9,6 +9,7 @@ import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.node.LuceneHosts;
 import io.sluice.replication.Replication;
 import io.sluice.replication.cleanup.Janitor;
@@ -122,14 +123,15 @@ final class LuceneNode implements Machine {
             Transport transport = site.network().connect(name, fibers);
             catalog = new SharedCatalog(
                     fibers, stored, transport, this::audience, new Retirement(fibers, bucket)::retire);
-            primaries = new Primaries(catalog, new Schemas(catalog), view, transport, scheduler);
+            MemoryBudget memory = new MemoryBudget(256 << 20);
+            primaries = new Primaries(catalog, new Schemas(catalog), view, transport, scheduler, memory);
             resources = new IndexResources(
                     merge -> scheduler.threads("merge").newThread(merge).start());
             ShardHost host = notingStorages(LuceneHosts.on(directory, resources, catalog, primaries));
             NodeContext context = new NodeContext(
                     fibers, bucket, transport, view, host, GRACE_MILLIS, site.packBytes(), site.logBytes(), () -> {});
             replication = new Replication(context);
-            writes = new WriteRouter(catalog, view, transport, scheduler);
+            writes = new WriteRouter(catalog, view, transport, scheduler, memory);
             replication.start();
             fibers.start(stored::keepFresh);
             ready = true;

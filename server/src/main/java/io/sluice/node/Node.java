@@ -20,6 +20,8 @@ import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LocalCopies;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.HeapShares;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.metrics.MeteredStore;
 import io.sluice.metrics.Metrics;
 import io.sluice.metrics.NodeMetrics;
@@ -68,6 +70,8 @@ final class Node {
     private final Fibers fibers = new ThreadFibers();
     private final Vertx vertx = Vertxes.start();
     private final PrometheusMeterRegistry meters = Metrics.newRegistry();
+    private final MemoryBudget memory =
+            new MemoryBudget(HeapShares.ofThisProcess().requests());
     private final TcpTransport transport;
     private final SharedCatalog catalog;
     private final ClusterNode cluster;
@@ -126,7 +130,8 @@ final class Node {
                 .join();
 
         AddressBook addresses = new AddressBook();
-        transport = new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security);
+        transport =
+                new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security, memory);
         catalog = new SharedCatalog(
                 fibers, storedCatalog, transport, this::audience, new Retirement(fibers, bucket)::retire);
         StatusBoard status = new StatusBoard(fibers, bucket, disk);
@@ -143,7 +148,7 @@ final class Node {
                 disk,
                 resources,
                 catalog,
-                new Primaries(catalog, schemas, cluster, transport, Scheduler.system()),
+                new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), memory),
                 this::onDamage);
         NodeContext context = new NodeContext(
                 fibers,
@@ -155,16 +160,16 @@ final class Node {
                 NodeContext.PACK_BYTES,
                 NodeContext.logBytesFor(
                         Runtime.getRuntime().availableProcessors(),
-                        Runtime.getRuntime().maxMemory()),
+                        HeapShares.ofThisProcess().log()),
                 status::onChange);
         replication = new Replication(context);
         Gauge.builder("sluice.log.limit.bytes", context::logBytes)
                 .description("Unpublished log at which this node holds writes back")
                 .register(meters);
         LocalCopies copies = new ServedCopies(fibers, replication);
-        SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters);
+        SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, memory);
         brake.watch(searches::delayNanos);
-        WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system());
+        WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
         admin = new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
         List<Route> routes = routes(schemas, writes, searches);
 
@@ -184,7 +189,7 @@ final class Node {
         Readiness readiness = new Readiness(fibers, cluster, catalog, copies);
         server = RestServer.start(
                 vertx,
-                new RestServer.Options(options.bind, options.port, security),
+                new RestServer.Options(options.bind, options.port, security, memory),
                 routes,
                 meters,
                 () -> !stopping && readiness.isReady());

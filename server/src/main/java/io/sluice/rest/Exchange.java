@@ -2,6 +2,9 @@ package io.sluice.rest;
 
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.json.JsonSize;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.metrics.RequestMetrics;
 import io.sluice.security.Authenticator;
 import io.sluice.security.Role;
@@ -27,8 +30,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Exchange {
     private static final String OPAQUE_ID = "X-Opaque-Id";
-    private static final long STALL_MILLIS = 30_000;
+
     private static final byte[] NO_BODY = new byte[0];
+
+    /** What any request keeps alive beside its body: its headers, its futures and its small calls to other nodes. */
+    private static final int REQUEST_BYTES = 16 << 10;
 
     /** Made once, since in an overload most of a node's answers are this. */
     private static final RestResponse TOO_BUSY = Presentation.PLAIN.render(
@@ -38,7 +44,7 @@ final class Exchange {
     record Services(
             Router router,
             @Nullable Authenticator authenticator,
-            BodyBudget budget,
+            MemoryBudget budget,
             Executor workers,
             RequestMetrics metrics,
             Set<Exchange> running) {}
@@ -53,6 +59,7 @@ final class Exchange {
     private final Context context;
     private final LoopBacklog backlog;
     private final HttpServerRequest http;
+    private final MemoryClaim memory;
     private final long startNanos = System.nanoTime();
     private Stage stage = Stage.READING;
     private String routeName = "none";
@@ -69,6 +76,7 @@ final class Exchange {
         this.services = services;
         this.context = context;
         this.http = http;
+        this.memory = services.budget().openForArrival();
     }
 
     void start() {
@@ -95,7 +103,7 @@ final class Exchange {
     private void admit(Role role) {
         if (stage != Stage.READING) return;
         try {
-            RestRequest head = new RestRequest(http.method().name(), Uris.parameters(http.query()), NO_BODY);
+            RestRequest head = new RestRequest(http.method().name(), Uris.parameters(http.query()), NO_BODY, memory);
             presentation = Presentation.of(head);
             Router.Found found = route(head.method());
             Route route = found.route();
@@ -111,6 +119,7 @@ final class Exchange {
                 answer(TOO_BUSY);
                 return;
             }
+            memory.add(REQUEST_BYTES + 4L * http.uri().length());
             checkParameters(route, head);
             head.params().putAll(found.variables());
             readBody(route, head);
@@ -149,11 +158,14 @@ final class Exchange {
     }
 
     private void readBody(Route route, RestRequest head) {
-        BodyBudget.Claim claim = services.budget().claim(route.role() == Role.WRITE);
         String length = http.getHeader(HttpHeaders.CONTENT_LENGTH);
         declaredBytes = length == null ? -1 : Long.parseLong(length);
-        if (declaredBytes > BodyBudget.SMALL_BYTES) claim.checkRoom(declaredBytes);
-        RequestBody incoming = new RequestBody(claim, http.getHeader(HttpHeaders.CONTENT_ENCODING));
+        RequestBody incoming = new RequestBody(
+                memory,
+                services.budget().limitBytes(),
+                route.role() == Role.WRITE,
+                http.getHeader(HttpHeaders.CONTENT_ENCODING));
+        incoming.checkRoom(declaredBytes);
         body = incoming;
         http.handler(chunk -> onChunk(route, incoming, chunk));
         http.endHandler(_ -> onEnd(route, head, incoming));
@@ -176,11 +188,11 @@ final class Exchange {
     /** A client that stops halfway through a body would otherwise hold its share of the budget for ever. */
     private void watchForStall(RequestBody incoming) {
         int sizeBefore = incoming.size();
-        stallTimer = context.owner().setTimer(STALL_MILLIS, _ -> {
-            if (incoming.size() - sizeBefore > BodyBudget.SMALL_BYTES) watchForStall(incoming);
+        stallTimer = context.owner().setTimer(Outgoing.PROGRESS_MILLIS, _ -> {
+            if (incoming.size() - sizeBefore > Outgoing.LEAST_PROGRESS_BYTES) watchForStall(incoming);
             else
                 refuse(new SluiceException(
-                        408, "timeout_exception", "the request body stalled for " + STALL_MILLIS + " ms"));
+                        408, "timeout_exception", "the request body stalled for " + Outgoing.PROGRESS_MILLIS + " ms"));
         });
     }
 
@@ -199,7 +211,11 @@ final class Exchange {
     private void run(Route route, RestRequest head, RequestBody incoming) {
         CompletableFuture<RestResponse> outcome;
         try {
-            outcome = route.handler().handle(withBody(route, head, incoming.decode()));
+            RestRequest request = withBody(route, head, incoming.decode());
+            memory.arrived();
+            if (route.role() != Role.WRITE)
+                memory.add(JsonSize.of(request.body()).treeBytes());
+            outcome = route.handler().handle(request);
         } catch (RuntimeException | StackOverflowError e) {
             outcome = CompletableFuture.failedFuture(e);
         }
@@ -207,7 +223,7 @@ final class Exchange {
     }
 
     private void await(Route route, CompletableFuture<RestResponse> outcome) {
-        outcome.thenApply(response -> presentation.render(route, response))
+        outcome.thenApply(response -> claimed(route, presentation.render(route, response, memory)))
                 .whenComplete((response, failure) -> context.runOnContext(_ -> {
                     if (failure == null) deliver(route, response);
                     else refuse(failure);
@@ -217,19 +233,32 @@ final class Exchange {
         if (clientLeft) outcome.cancel(false);
     }
 
+    /** Most handlers have counted their answers as they made them. */
+    private RestResponse claimed(Route route, RestResponse response) {
+        long more = bytesToSend(response) - memory.bytes();
+        if (more > 0 && route.changes()) memory.force(more);
+        else if (more > 0) memory.add(more);
+        return response;
+    }
+
+    /** The network's copy, and one more while that is compressed or encrypted. */
+    private static long bytesToSend(RestResponse response) {
+        return 2L * response.body().length + 1_024;
+    }
+
     private RestRequest withBody(Route route, RestRequest head, byte[] bytes) {
         if (bytes.length > 0 && !route.takesBody()) {
             throw SluiceException.illegalArgument(
                     "request [" + head.method() + " " + http.path() + "] does not support having a body");
         }
         String source = head.param("source");
-        if (source == null) return new RestRequest(head.method(), head.params(), bytes);
+        if (source == null) return new RestRequest(head.method(), head.params(), bytes, memory);
         if (bytes.length > 0 || route.role() != Role.READ) {
             throw SluiceException.illegalArgument(
                     "parameter [source] is only for a request that reads and has no body");
         }
         RequestBody.checkType(head.required("source_content_type"));
-        return new RestRequest(head.method(), head.params(), source.getBytes(StandardCharsets.UTF_8));
+        return new RestRequest(head.method(), head.params(), source.getBytes(StandardCharsets.UTF_8), memory);
     }
 
     /** Its connection is about to be closed, and a client can do more with an answer than with a reset. Any thread may call it. */
@@ -268,7 +297,8 @@ final class Exchange {
         if (stage == Stage.ANSWERED) return;
         leaveReading(Stage.ANSWERED);
         services.running().remove(this);
-        if (body != null) body.release();
+        if (body != null) body.discard();
+        memory.close();
         services.metrics().record(routeName, answer.status(), System.nanoTime() - startNanos);
         if (clientLeft) return;
         HttpServerResponse response = http.response().setStatusCode(answer.status());
@@ -283,7 +313,9 @@ final class Exchange {
             response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
                     .endHandler(_ -> http.connection().close());
         }
-        response.end(Buffer.buffer(answer.body()));
+        MemoryClaim sending = services.budget().open();
+        sending.force(bytesToSend(answer));
+        Outgoing.send(http, answer.body(), sending);
     }
 
     private void leaveReading(Stage next) {

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
+import io.sluice.json.JsonSize;
+import io.sluice.memory.MemoryClaim;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -32,11 +34,15 @@ record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath)
                 request.flag("pretty", false), request.flag("error_trace", false), request.list("filter_path"));
     }
 
-    RestResponse render(Route route, RestResponse response) {
+    /** If there is no memory to reshape the answer to a change, it goes out as it is. */
+    RestResponse render(Route route, RestResponse response, MemoryClaim memory) {
         // Any other answer may be a document, whose own fields can have the names of an error's.
         boolean itemTraces = errorTrace && route.failsByItem();
         boolean json = response.contentType().equals(RestResponse.JSON) && response.body().length > 0;
         if (!json || (!pretty && !itemTraces && filterPath.isEmpty())) return response;
+        long bytes = memoryFor(JsonSize.of(response.body()));
+        if (!route.changes()) memory.add(bytes);
+        else if (!memory.tryAdd(bytes)) return response;
         try {
             JsonNode tree = EXACT.readTree(response.body());
             if (itemTraces) addItemTraces(tree);
@@ -45,6 +51,12 @@ record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath)
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The tree, and its text as characters, as a string and as bytes. */
+    private long memoryFor(JsonSize answer) {
+        long indentation = pretty ? answer.members() * (2L * answer.depth() + 4) : 0;
+        return answer.treeBytes() + 4 * (answer.textBytes() + indentation);
     }
 
     /** An error is never filtered: a client that asked only for hits must still learn why there are none. */

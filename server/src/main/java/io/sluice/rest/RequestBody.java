@@ -1,6 +1,7 @@
 package io.sluice.rest;
 
 import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryClaim;
 import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -17,16 +18,30 @@ import org.jspecify.annotations.Nullable;
 final class RequestBody {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final int BLOCK_BYTES = 16 << 10;
+    private static final long MAX_BYTES = 100L << 20;
+
+    /** A larger body is not parsed on the event loop. */
+    private static final int INLINE_BYTES = 16 << 10;
+
+    /** A body exists twice: in chunks and joined, and later joined and cut into documents. */
+    private static final int COPIES = 2;
+
+    /** Documents stay bytes. Any other body is parsed into a tree, which is many times larger. */
+    private static final int DOCUMENTS_TO_TREE = 8;
+
     private static final Pattern JSON_TYPE = Pattern.compile(
             "application/(vnd\\.(opensearch|elasticsearch)\\+)?(json|x-ndjson)\\s*(;.*)?", Pattern.CASE_INSENSITIVE);
 
-    private final BodyBudget.Claim claim;
+    private final MemoryClaim memory;
+    private final long maxBytes;
     private final boolean gzipped;
     private final List<Buffer> blocks = new ArrayList<>(2);
     private int size;
+    private long claimedSize;
 
-    RequestBody(BodyBudget.Claim claim, @Nullable String encoding) {
-        this.claim = claim;
+    RequestBody(MemoryClaim memory, long budgetBytes, boolean documents, @Nullable String encoding) {
+        this.memory = memory;
+        this.maxBytes = largestBytes(budgetBytes) / (documents ? 1 : DOCUMENTS_TO_TREE);
         gzipped = "gzip".equalsIgnoreCase(encoding);
         if (encoding != null && !gzipped && !encoding.equalsIgnoreCase("identity")) {
             throw new SluiceException(
@@ -34,6 +49,11 @@ final class RequestBody {
                     "illegal_argument_exception",
                     "Content-Encoding [" + encoding + "] is not supported. Use gzip.");
         }
+    }
+
+    /** A tenth of the heap, which is as much as fits the room for requests that are arriving. */
+    static long largestBytes(long budgetBytes) {
+        return Math.min(MAX_BYTES, budgetBytes / 15 * 4);
     }
 
     /** Refusing the types that a form can send also keeps other sites' pages from posting through a user's browser. */
@@ -47,8 +67,29 @@ final class RequestBody {
                         + ". Use application/json or application/x-ndjson.");
     }
 
+    /** Throws what a body of that size would now, but takes nothing: a slow client must not hold room for what it has not sent. */
+    void checkRoom(long declaredBytes) {
+        if (declaredBytes <= INLINE_BYTES) return;
+        growTo(declaredBytes);
+        memory.release(COPIES * claimedSize);
+        claimedSize = 0;
+    }
+
+    private void growTo(long bytes) {
+        if (bytes <= claimedSize) return;
+        if (bytes > maxBytes) {
+            throw new SluiceException(
+                    413,
+                    "content_too_long_exception",
+                    "the request body is over this endpoint's limit of " + maxBytes
+                            + " bytes, counted after decompression");
+        }
+        memory.add(COPIES * (bytes - claimedSize));
+        claimedSize = bytes;
+    }
+
     void append(Buffer chunk) {
-        claim.growTo((long) size + chunk.length());
+        growTo((long) size + chunk.length());
         size += chunk.length();
         // A body sent a byte at a time must not cost an object for each byte.
         if (!blocks.isEmpty() && blocks.getLast().length() < 1024)
@@ -62,7 +103,7 @@ final class RequestBody {
 
     /** Whether decoding and parsing it would keep an event loop for too long. */
     boolean needsWorker() {
-        return size > (gzipped ? 0 : BodyBudget.SMALL_BYTES);
+        return size > (gzipped ? 0 : INLINE_BYTES);
     }
 
     byte[] decode() {
@@ -73,9 +114,8 @@ final class RequestBody {
         return marked ? Arrays.copyOfRange(bytes, mark, bytes.length) : bytes;
     }
 
-    void release() {
+    void discard() {
         blocks.clear();
-        claim.release();
     }
 
     private byte[] inflate(byte[] compressed) {

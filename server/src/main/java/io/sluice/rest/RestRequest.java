@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.source.SourceFilter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,8 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param params the path's variables and the query's parameters, decoded
  * @param body decompressed and without a byte order mark; empty if there is none
+ * @param memory counts the body, and the body as a tree unless it holds documents. A handler adds whatever else it keeps.
  */
-public record RestRequest(String method, Map<String, String> params, byte[] body) {
+public record RestRequest(String method, Map<String, String> params, byte[] body, MemoryClaim memory) {
+    /** One that no client sent. */
+    public RestRequest(String method, Map<String, String> params, byte[] body) {
+        this(method, params, body, MemoryClaim.uncounted());
+    }
 
     public boolean has(String name) {
         return params.containsKey(name);

@@ -1,7 +1,10 @@
 package io.sluice.rest;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sluice.memory.HeapShares;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.metrics.RequestMetrics;
 import io.sluice.security.Authenticator;
 import io.sluice.security.Role;
@@ -42,6 +45,9 @@ public final class RestServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RestServer.class);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final AtomicInteger SERVERS = new AtomicInteger();
+    /** Until its headers are complete a request counts nowhere, and they can take 32 KB. */
+    private static final long MAX_CONNECTIONS = HeapShares.ofThisProcess().heapBytes() / (128 << 10);
+
     private static final Duration SHUTDOWN_GRACE = Duration.ofSeconds(10);
 
     /**
@@ -49,16 +55,16 @@ public final class RestServer implements AutoCloseable {
      *
      * @param port 0 for any free one
      * @param security null for plain HTTP with no passwords
-     * @param bodyBudgetBytes how much of the heap request bodies may take at once
+     * @param memory the budget that each request counts against
      * @param linger how long an idle connection outlasts the port
      */
-    public record Options(String host, int port, @Nullable Security security, long bodyBudgetBytes, Duration linger) {
-        public Options(String host, int port, @Nullable Security security) {
-            this(host, port, security, BodyBudget.DEFAULT_LIMIT_BYTES, Duration.ofSeconds(2));
+    public record Options(String host, int port, @Nullable Security security, MemoryBudget memory, Duration linger) {
+        public Options(String host, int port, @Nullable Security security, MemoryBudget memory) {
+            this(host, port, security, memory, Duration.ofSeconds(2));
         }
 
         public Options lingering(Duration time) {
-            return new Options(host, port, security, bodyBudgetBytes, time);
+            return new Options(host, port, security, memory, time);
         }
     }
 
@@ -79,6 +85,7 @@ public final class RestServer implements AutoCloseable {
             Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final ListeningSocket socket = new ListeningSocket();
+    private final AtomicInteger connections = new AtomicInteger();
     private final Exchange.Services services;
     private final BooleanSupplier ready;
     private final Duration linger;
@@ -95,9 +102,10 @@ public final class RestServer implements AutoCloseable {
         Route metrics = Route.named("metrics", Role.READ)
                 .on("GET", "/_metrics")
                 .to(_ -> CompletableFuture.supplyAsync(() -> scrape(registry), workers));
-        BodyBudget budget = new BodyBudget(options.bodyBudgetBytes());
-        Gauge.builder("sluice.http.body.budget.used", budget::usedBytes)
-                .baseUnit("bytes")
+        MemoryBudget budget = options.memory();
+        Gauge.builder("sluice.request.memory.used.bytes", budget::usedBytes).register(registry);
+        Gauge.builder("sluice.request.memory.limit.bytes", budget::limitBytes).register(registry);
+        FunctionCounter.builder("sluice.request.memory.refusals", budget, MemoryBudget::refusals)
                 .register(registry);
         services = new Exchange.Services(
                 new Router(Stream.concat(routes.stream(), Stream.of(metrics)).toList()),
@@ -171,6 +179,8 @@ public final class RestServer implements AutoCloseable {
         return context.owner()
                 .createHttpServer(options)
                 .connectionHandler(connection -> {
+                    connection.closeHandler(_ -> connections.decrementAndGet());
+                    if (connections.incrementAndGet() > MAX_CONNECTIONS) connection.close();
                     socket.learnFrom(connection);
                     Lingering.addTo(connection, linger);
                 })
@@ -181,6 +191,10 @@ public final class RestServer implements AutoCloseable {
     }
 
     private void handle(Context context, LoopBacklog backlog, HttpServerRequest request) {
+        Outgoing.whenEarlierAnswersAreRead(request, () -> begin(context, backlog, request));
+    }
+
+    private void begin(Context context, LoopBacklog backlog, HttpServerRequest request) {
         if (closing) request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         if (!"/_ready".equals(request.path())) {
             new Exchange(services, context, backlog, request).start();
@@ -199,6 +213,11 @@ public final class RestServer implements AutoCloseable {
                 200,
                 "text/plain; version=0.0.4; charset=utf-8",
                 registry.scrape().getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** The largest body that a node takes. */
+    public static long largestBodyBytes() {
+        return RequestBody.largestBytes(HeapShares.ofThisProcess().requests());
     }
 
     public int port() {

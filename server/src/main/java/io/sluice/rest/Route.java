@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param params the query parameters that it takes. Any other is refused before the handler runs.
  * @param takesBody whether it takes a body. One that would be ignored is refused.
  * @param failsByItem whether a successful answer lists items, each of which may be an error
+ * @param changes whether a request that succeeded has changed something, so that its answer must not become a 429
  * @param hasRoom null unless overload refuses its requests before they are read
  */
 public record Route(
@@ -30,6 +31,7 @@ public record Route(
         Set<String> params,
         boolean takesBody,
         boolean failsByItem,
+        boolean changes,
         @Nullable BooleanSupplier hasRoom,
         Handler handler) {
 
@@ -57,11 +59,13 @@ public record Route(
         private final Set<String> params = new HashSet<>();
         private boolean takesBody;
         private boolean failsByItem;
+        private boolean changes;
         private @Nullable BooleanSupplier hasRoom;
 
         private Builder(String name, Role role) {
             this.name = name;
             this.role = role;
+            this.changes = role != Role.READ;
         }
 
         /** Adds each path under each of the methods, which are separated by spaces. */
@@ -91,6 +95,12 @@ public record Route(
             return this;
         }
 
+        /** For a route that a reader may use, and whose answer cannot be asked for again. */
+        public Builder changes() {
+            changes = true;
+            return this;
+        }
+
         /** Its requests get a 429, unread, while there is no room for them or the network thread is behind. */
         public Builder shedUnless(BooleanSupplier room) {
             hasRoom = room;
@@ -99,7 +109,15 @@ public record Route(
 
         public Route to(Handler handler) {
             return new Route(
-                    name, role, List.copyOf(addresses), Set.copyOf(params), takesBody, failsByItem, hasRoom, handler);
+                    name,
+                    role,
+                    List.copyOf(addresses),
+                    Set.copyOf(params),
+                    takesBody,
+                    failsByItem,
+                    changes,
+                    hasRoom,
+                    handler);
         }
     }
 }

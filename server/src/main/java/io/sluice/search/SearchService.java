@@ -7,6 +7,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.search.answer.Answers;
 import io.sluice.search.gather.CopyChooser;
 import io.sluice.search.gather.Gatherer;
@@ -36,7 +37,7 @@ public final class SearchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SearchService.class);
     private static final Duration SWEEP = Duration.ofMillis(250);
 
-    private final Lanes lanes = Lanes.forProcessors(Runtime.getRuntime().availableProcessors());
+    private final Lanes lanes;
 
     private final ScheduledExecutorService sweeper = timer("search-sweeper");
 
@@ -55,7 +56,9 @@ public final class SearchService implements AutoCloseable {
             Transport transport,
             CatalogService catalog,
             Schemas schemas,
-            MeterRegistry meters) {
+            MeterRegistry meters,
+            MemoryBudget budget) {
+        this.lanes = Lanes.forProcessors(Runtime.getRuntime().availableProcessors(), budget);
         MemoryShares memory = MemoryShares.ofThisProcess();
         this.bodies = new SearchBodies(memory.bodies());
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
@@ -63,7 +66,7 @@ public final class SearchService implements AutoCloseable {
         CopyChooser chooser = new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
         this.schemas = schemas;
         this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, lanes.costly());
-        this.fixedViews = new FixedViews(cluster, transport, answers, peers);
+        this.fixedViews = new FixedViews(cluster, transport, answers, peers, budget, memory.scrolls());
         RemoteSearcher.offer(local, transport, bodies);
         repeat(peers::pingSilentNodes);
         repeat(fixedViews::closeExpired);

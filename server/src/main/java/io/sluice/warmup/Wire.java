@@ -3,6 +3,7 @@ package io.sluice.warmup;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.http.Vertxes;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.RestServer;
 import io.sluice.security.Role;
@@ -59,7 +60,8 @@ final class Wire implements Closeable {
             connectNodes(vertx, stage.cluster(), security);
             RestServer server = RestServer.start(
                     vertx,
-                    new RestServer.Options(LOOPBACK, 0, security).lingering(Duration.ofMillis(1)),
+                    new RestServer.Options(LOOPBACK, 0, security, MemoryBudget.UNLIMITED)
+                            .lingering(Duration.ofMillis(1)),
                     security == null ? null : Users.only(USER, Role.WRITE, password),
                     stage.routes(),
                     new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
@@ -82,10 +84,12 @@ final class Wire implements Closeable {
 
     private void connectNodes(Vertx vertx, Alone cluster, @Nullable Security security) {
         AddressBook addresses = new AddressBook();
-        TcpTransport other = new TcpTransport(vertx, Alone.OTHER, LOOPBACK, 0, addresses, security);
+        TcpTransport other =
+                new TcpTransport(vertx, Alone.OTHER, LOOPBACK, 0, addresses, security, MemoryBudget.UNLIMITED);
         parts.push(other::close);
         addresses.put(Alone.OTHER, LOOPBACK + ":" + other.port());
-        TcpTransport own = new TcpTransport(vertx, cluster.localNode(), LOOPBACK, 0, addresses, security);
+        TcpTransport own =
+                new TcpTransport(vertx, cluster.localNode(), LOOPBACK, 0, addresses, security, MemoryBudget.UNLIMITED);
         parts.push(own::close);
         cluster.connect(own, other);
         parts.push(cluster::disconnect);

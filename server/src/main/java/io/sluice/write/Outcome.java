@@ -30,6 +30,16 @@ public sealed interface Outcome {
     /** With a status under 500 the operation was not applied, and never will be. */
     record Failed(SluiceException cause) implements Outcome {}
 
+    /** The size of the source or the reason that it carries. */
+    default long contentBytes() {
+        return switch (this) {
+            case Written written -> written.source() == null ? 0 : written.source().length;
+            case Found found -> found.document().sourceBytes();
+            case Failed failed -> failed.cause().reason().length();
+            case Missing _, Conflict _ -> 0;
+        };
+    }
+
     /** Whether overload kept it from being applied. */
     default boolean isRefusal() {
         return this instanceof Failed failed && failed.cause().status() == 429;

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.http.Vertxes;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.metrics.Metrics;
 import io.sluice.security.Role;
 import io.vertx.core.Vertx;
@@ -45,7 +47,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class RestServerTest {
-    private static final int BUDGET_BYTES = 1 << 20;
+    private static final int LARGEST_BODY_BYTES = 1 << 20;
+    private static final MemoryBudget BUDGET = new MemoryBudget(LARGEST_BODY_BYTES / 4 * 15);
     private static final HttpClient HTTP = HttpClient.newHttpClient();
     private static final BlockingQueue<CompletableFuture<RestResponse>> HELD = new LinkedBlockingQueue<>();
     private static final AtomicBoolean READY = new AtomicBoolean();
@@ -77,7 +80,7 @@ class RestServerTest {
                 Route.named("hold_read", Role.READ).on("GET", "/_hold").to(_ -> hold()));
         server = RestServer.start(
                 vertx,
-                new RestServer.Options("127.0.0.1", 0, null, BUDGET_BYTES, Duration.ZERO),
+                new RestServer.Options("127.0.0.1", 0, null, BUDGET, Duration.ZERO),
                 routes,
                 Metrics.newRegistry(),
                 READY::get);
@@ -103,7 +106,7 @@ class RestServerTest {
 
     @Test
     void aServerThatHasStoppedListeningStillAnswersOnAnIdleConnection() throws Exception {
-        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET_BYTES, Duration.ofMinutes(1));
+        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET, Duration.ofMinutes(1));
         RestServer stopping = RestServer.start(vertx, options, List.of(), Metrics.newRegistry(), () -> true);
         int port = stopping.port();
         Thread closer = Thread.ofPlatform().unstarted(stopping::close);
@@ -119,7 +122,7 @@ class RestServerTest {
     @Test
     void aConnectionThatWaitsForABusyEventLoopOutlastsThePort() throws Exception {
         Vertx oneLoop = Vertxes.start(new VertxOptions().setEventLoopPoolSize(1));
-        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET_BYTES, Duration.ofMinutes(1));
+        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET, Duration.ofMinutes(1));
         RestServer stopping = RestServer.start(oneLoop, options, List.of(), Metrics.newRegistry(), () -> true);
         int port = stopping.port();
         try (Socket first = new Socket(InetAddress.getLoopbackAddress(), port)) {
@@ -219,7 +222,7 @@ class RestServerTest {
 
     @Test
     void theSizeLimitCountsDecompressedBytes() throws Exception {
-        String tooLarge = " ".repeat(BUDGET_BYTES + 1);
+        String tooLarge = " ".repeat(LARGEST_BODY_BYTES + 1);
         assertThat(send(request("POST", "/items/_doc/1", tooLarge)).statusCode())
                 .isEqualTo(413);
         assertThat(send(gzipped(gzip(tooLarge))).statusCode()).isEqualTo(413);
@@ -227,7 +230,7 @@ class RestServerTest {
         assertThat(send(gzipped(Arrays.copyOf(gzip("{}"), gzip("{}").length - 4)))
                         .body())
                 .contains("its end is missing");
-        assertThat(send(request("POST", "/items/_doc/1", " ".repeat(BUDGET_BYTES)))
+        assertThat(send(request("POST", "/items/_doc/1", " ".repeat(LARGEST_BODY_BYTES)))
                         .statusCode())
                 .as("refusals give their share back")
                 .isEqualTo(200);
@@ -235,7 +238,7 @@ class RestServerTest {
 
     @Test
     void aFullBudgetRefusesLargeBodiesButNotSmallOnes() throws Exception {
-        String large = " ".repeat(BUDGET_BYTES);
+        String large = " ".repeat(LARGEST_BODY_BYTES);
         CompletableFuture<HttpResponse<String>> first =
                 HTTP.sendAsync(request("POST", "/_hold", large).build(), BodyHandlers.ofString());
         CompletableFuture<RestResponse> held = HELD.take();
@@ -260,10 +263,44 @@ class RestServerTest {
         try (Socket _ =
                 open("POST /_hold HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: 9000\r\n\r\n"
                         + " ".repeat(500))) {
-            while (!metrics().contains("sluice_http_body_budget_used_bytes 500.0")) Thread.sleep(10);
+            eventually(() -> assertThat(BUDGET.usedBytes()).isGreaterThan(1_000));
         }
-        while (!metrics().contains("sluice_http_body_budget_used_bytes 0.0")) Thread.sleep(10);
+        eventually(() -> assertThat(BUDGET.usedBytes()).isZero());
         assertThat(HELD).isEmpty();
+    }
+
+    @Test
+    void anAnswerCountsUntilItsClientHasReadItOrLeft() throws Exception {
+        int bytes = 30 << 20;
+        try (Socket reader = open(
+                "POST /_hold HTTP/1.1\r\nHost: x\r\n\r\nGET /_ready HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")) {
+            HELD.take().complete(RestResponse.json(200, new byte[bytes]));
+            eventually(() -> assertThat(BUDGET.usedBytes()).isGreaterThan(bytes));
+            assertThat(send(request("POST", "/items/_search", "{}")).statusCode())
+                    .isEqualTo(429);
+
+            byte[] answers = reader.getInputStream().readAllBytes();
+            assertThat(new String(answers, bytes, answers.length - bytes, StandardCharsets.UTF_8))
+                    .as("the request behind it")
+                    .contains("\"ready\"");
+            eventually(() -> assertThat(BUDGET.usedBytes()).isZero());
+        }
+        try (Socket _ = open("POST /_hold HTTP/1.1\r\nHost: x\r\n\r\n")) {
+            HELD.take().complete(RestResponse.json(200, new byte[bytes]));
+            eventually(() -> assertThat(BUDGET.usedBytes()).isGreaterThan(bytes));
+        }
+        eventually(() -> assertThat(BUDGET.usedBytes()).isZero());
+    }
+
+    @Test
+    void anAnswerThatDoesNotFitIsRefusedOnlyIfNothingWasChanged() throws Exception {
+        byte[] answer = ("{\"a\":[" + "{},".repeat(100_000) + "{}],\"b\":1}").getBytes(StandardCharsets.UTF_8);
+        for (String method : List.of("GET", "POST")) {
+            var response =
+                    HTTP.sendAsync(request(method, "/_hold?filter_path=b", "").build(), BodyHandlers.ofString());
+            HELD.take().complete(RestResponse.json(200, answer));
+            assertThat(response.join().statusCode()).isEqualTo(method.equals("GET") ? 413 : 200);
+        }
     }
 
     @Test

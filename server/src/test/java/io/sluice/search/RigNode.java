@@ -11,6 +11,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.rest.Errors;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
@@ -61,11 +62,12 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
         this.name = name;
         this.rig = rig;
         this.catalog = new LaggingCatalog(rig.catalog);
-        this.service = new SearchService(this, this, this, catalog, new Schemas(catalog), meters);
+        this.service =
+                new SearchService(this, this, this, catalog, new Schemas(catalog), meters, MemoryBudget.UNLIMITED);
         this.routes = new SearchEndpoints(
                         service,
                         new IndexResolver(catalog),
-                        (_, _, _) -> CompletableFuture.failedFuture(
+                        (_, _, _, _) -> CompletableFuture.failedFuture(
                                 new UnsupportedOperationException("the rig has no gets")))
                 .routes();
     }

@@ -3,13 +3,12 @@ package io.sluice.transport.tcp;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.channel.ChannelFutureListener;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
-import java.nio.charset.StandardCharsets;
+import io.sluice.memory.MemoryClaim;
 
 /**
  * One message on a connection: its length, its type, the number of its call, a short label and a body. A connection starts
@@ -21,10 +20,10 @@ record Frame(Type type, int call, String label, byte[] body) {
     static final int PROTOCOL_VERSION = Formats.CURRENT;
     static final int MAX_BODY_BYTES = 256 << 20;
 
-    private static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES + 1;
-    private static final int MAX_LABEL_BYTES = 255;
+    static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES + 1;
+
     private static final byte[] NO_BODY = {};
-    private static final Type[] TYPES = Type.values();
+    static final Type[] TYPES = Type.values();
 
     enum Type {
         /** The caller's protocol version, its name and the name that it expects. Answered like a request. */
@@ -52,27 +51,33 @@ record Frame(Type type, int call, String label, byte[] body) {
                 + " bytes, and the limit between nodes is " + MAX_BODY_BYTES);
     }
 
-    static ChannelHandler splitter() {
-        return new LengthFieldBasedFrameDecoder(
-                HEADER_BYTES + MAX_LABEL_BYTES + MAX_BODY_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-    }
-
-    /** Reads what {@link #splitter} cut off. */
-    static Frame readFrom(ByteBuf in) {
-        Type type = TYPES[in.readUnsignedByte()];
-        int call = in.readInt();
-        String label = in.readString(in.readUnsignedByte(), StandardCharsets.US_ASCII);
-        return new Frame(type, call, label, ByteBufUtil.getBytes(in));
-    }
-
+    /** For a frame that is too small to count. */
     void sendOn(Channel channel) {
+        channel.writeAndFlush(encode(channel), channel.voidPromise());
+    }
+
+    /** Counts the frame until the kernel has it. Returns false, and sends nothing, if there is no room. */
+    boolean trySendOn(Channel channel, Wiring wiring) {
+        if (sizeBytes() < Wiring.UNCOUNTED_BYTES) {
+            sendOn(channel);
+            return true;
+        }
+        MemoryClaim memory = wiring.memory().open();
+        if (!wiring.claim(memory, sizeBytes())) return false;
+        channel.writeAndFlush(encode(channel))
+                .addListener(_ -> memory.close())
+                .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+        return true;
+    }
+
+    private ByteBuf encode(Channel channel) {
         ByteBuf out = channel.alloc().ioBuffer(sizeBytes());
         out.writeInt(sizeBytes() - Integer.BYTES)
                 .writeByte(type.ordinal())
                 .writeInt(call)
                 .writeByte(label.length());
         ByteBufUtil.writeAscii(out, label);
-        channel.writeAndFlush(out.writeBytes(body), channel.voidPromise());
+        return out.writeBytes(body);
     }
 
     int sizeBytes() {

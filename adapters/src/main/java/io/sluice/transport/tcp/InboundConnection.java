@@ -1,12 +1,13 @@
 package io.sluice.transport.tcp;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.transport.DroppedReply;
 import io.sluice.transport.UnreachableException;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +19,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The called end of a connection. Everything here runs on the connection's event loop. */
-final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
+final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Received> {
     private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
     private static final long PULSE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     /** Well above the time after which a caller closes an idle connection, so that this never races with a call. */
     private static final int ABANDONED_AFTER_SECONDS = 300;
 
+    private final Wiring wiring;
     private final String localNode;
     private final Channel channel;
     private final Handlers handlers;
@@ -33,8 +35,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private long readAtNanos = System.nanoTime();
     private long sentAtNanos = System.nanoTime();
 
-    InboundConnection(String localNode, Channel channel, Handlers handlers) {
-        this.localNode = localNode;
+    InboundConnection(Wiring wiring, Channel channel, Handlers handlers) {
+        this.wiring = wiring;
+        this.localNode = wiring.localNode();
         this.channel = channel;
         this.handlers = handlers;
     }
@@ -45,13 +48,21 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-        Frame frame = Frame.readFrom(bytes);
+    protected void channelRead0(ChannelHandlerContext context, FrameReader.Received received) {
         framed = true;
+        try (MemoryClaim memory = received.memory()) {
+            if (received.skippedBytes() > 0 && caller != null)
+                send(Frame.failure(received.frame().call(), memory.refusal()));
+            else take(received.frame(), memory);
+        }
+    }
+
+    private void take(Frame frame, MemoryClaim memory) {
         if (caller == null) {
             greet(frame);
         } else if (frame.type() == Frame.Type.REQUEST) {
-            run(caller, frame.call(), frame.label(), frame.body());
+            CompletableFuture<byte[]> work = run(caller, frame.call(), frame.label(), frame.body());
+            if (memory.bytes() > 0) memory.holdUntil(work);
         } else if (frame.type() == Frame.Type.CANCEL) {
             CompletableFuture<byte[]> work = running.remove(frame.call());
             if (work != null) work.cancel(false);
@@ -94,7 +105,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void send(Frame frame) {
         sentAtNanos = System.nanoTime();
-        frame.sendOn(channel);
+        if (!frame.trySendOn(channel, wiring))
+            Frame.failure(frame.call(), DroppedReply.on(localNode, frame.sizeBytes()))
+                    .sendOn(channel);
     }
 
     private void greet(Frame hello) {
@@ -119,12 +132,19 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.close();
     }
 
-    private void run(String from, int call, String action, byte[] request) {
+    private CompletableFuture<byte[]> run(String from, int call, String action, byte[] request) {
         CompletableFuture<byte[]> work = handlers.run(action, from, request);
         running.put(call, work);
-        work.whenComplete((reply, failure) -> EventLoops.run(channel.eventLoop(), () -> {
-            if (running.remove(call) != null) send(answer(call, action, reply, failure));
-        }));
+        work.whenComplete((reply, failure) -> {
+            // The reply exists already, and may wait for a busy loop.
+            MemoryClaim waiting = wiring.memory().open();
+            if (failure == null && reply.length >= Wiring.UNCOUNTED_BYTES) waiting.force(reply.length);
+            EventLoops.run(channel.eventLoop(), () -> {
+                waiting.close();
+                if (running.remove(call) != null) send(answer(call, action, reply, failure));
+            });
+        });
+        return work;
     }
 
     private static Frame answer(int call, String action, byte[] reply, @Nullable Throwable failure) {

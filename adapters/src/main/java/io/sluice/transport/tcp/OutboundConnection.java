@@ -1,7 +1,6 @@
 package io.sluice.transport.tcp;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,6 +10,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.sluice.binary.Encoder;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.transport.DroppedReply;
 import io.sluice.transport.HostAndPort;
 import io.sluice.transport.UnreachableException;
 import java.net.InetSocketAddress;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The calling end of a connection. Everything here runs on its link's event loop. */
-final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
+final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.Received> {
     private final Link link;
     private final Wiring wiring;
     private final String node;
@@ -88,11 +89,15 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     void send(String action, byte[] request, CompletableFuture<byte[]> reply) {
         int call = ++lastCall;
         awaited.put(call, reply);
+        if (!new Frame(Frame.Type.REQUEST, call, action, request).trySendOn(channel, wiring)) {
+            awaited.remove(call);
+            reply.completeExceptionally(wiring.memory().open().refusal());
+            return;
+        }
         unanswered = true;
         reply.whenComplete((_, failure) -> {
             if (failure != null) EventLoops.run(channel.eventLoop(), () -> cancel(call));
         });
-        new Frame(Frame.Type.REQUEST, call, action, request).sendOn(channel);
     }
 
     void close(String reason, boolean timedOut) {
@@ -108,8 +113,18 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-        Frame frame = Frame.readFrom(bytes);
+    protected void channelRead0(ChannelHandlerContext context, FrameReader.Received received) {
+        try (MemoryClaim _ = received.memory()) {
+            take(
+                    received.skippedBytes() == 0
+                            ? received.frame()
+                            : Frame.failure(
+                                    received.frame().call(),
+                                    DroppedReply.on(wiring.localNode(), received.skippedBytes())));
+        }
+    }
+
+    private void take(Frame frame) {
         if (closed || frame.type() == Frame.Type.PULSE) return;
         if (ready) {
             complete(frame);

@@ -11,6 +11,8 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.security.Security;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
@@ -61,7 +63,8 @@ public final class TcpTransport implements Transport, AutoCloseable {
             String bindHost,
             int port,
             AddressBook addresses,
-            @Nullable Security security) {
+            @Nullable Security security,
+            MemoryBudget memory) {
         this.localNode = localNode;
         this.addresses = addresses;
         InetSocketAddress bind = new InetSocketAddress(bindHost, port);
@@ -75,6 +78,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
                         lane,
                         lane == Lane.CONTROL ? controlLoop : sharedLoops,
                         new Traffic(),
+                        memory,
                         tls))
                 .toList();
         this.listener = listen(bind);
@@ -103,6 +107,13 @@ public final class TcpTransport implements Transport, AutoCloseable {
         Link link = links.computeIfAbsent(
                 new Route(node, action.lane()), route -> new Link(wiring(route.lane()), addresses, route.node()));
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        if (request.length >= Wiring.UNCOUNTED_BYTES) {
+            // It may wait for a connection, and its caller tends to keep what it was made from.
+            MemoryClaim memory = wiring(action.lane()).memory().open();
+            if (!wiring(action.lane()).claim(memory, request.length))
+                return CompletableFuture.failedFuture(memory.refusal());
+            var _ = memory.closeAfter(reply);
+        }
         limit(reply, link.loop(), node, action, timeout);
         link.call(action.name(), request, reply);
         return reply;

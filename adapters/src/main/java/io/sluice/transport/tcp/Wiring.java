@@ -7,6 +7,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.transport.Transport;
 import java.net.InetAddress;
 import javax.net.ssl.SSLContext;
@@ -20,9 +22,29 @@ record Wiring(
         Transport.Lane lane,
         EventLoopGroup loops,
         Traffic traffic,
+        MemoryBudget memory,
         @Nullable SSLContext tls) {
     /** A connection takes no more once this much waits to be sent. One frame may take it past the limit. */
     static final int MAX_UNSENT_BYTES = 32 << 20;
+
+    /** A message that takes less is not counted. The request that caused it is, and so is the queue that it waits in. */
+    static final int UNCOUNTED_BYTES = 16 << 10;
+
+    /** A search's body is parsed into a tree, which small values make this many times larger. */
+    private static final int SEARCH_WEIGHT = 24;
+
+    /** The memory that each byte of a frame takes while it is worked on: itself and its decoded copy, for the most part. */
+    int weightOf(Frame.Type type) {
+        return lane == Transport.Lane.SEARCH && type == Frame.Type.REQUEST ? SEARCH_WEIGHT : 2;
+    }
+
+    /** Says whether there was room. There always is for the control lane, or a busy node would look dead. */
+    boolean claim(MemoryClaim claim, long bytes) {
+        if (bytes < UNCOUNTED_BYTES) return true;
+        if (lane != Transport.Lane.CONTROL) return claim.tryAdd(bytes);
+        claim.force(bytes);
+        return true;
+    }
 
     void install(Channel channel, boolean caller, ChannelHandler end) {
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
@@ -34,6 +56,6 @@ record Wiring(
             pipeline.addLast(new SslHandler(engine, Handshakes.forConnectionIn(lane)));
         }
         // Frames written in one turn of the event loop leave in one system call.
-        pipeline.addLast(new FlushConsolidationHandler(64, true), Frame.splitter(), end);
+        pipeline.addLast(new FlushConsolidationHandler(64, true), new FrameReader(this), end);
     }
 }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.http.Vertxes;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
 import io.sluice.transport.AddressBook;
+import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport.Action;
 import io.sluice.transport.Transport.Lane;
 import io.sluice.transport.UnreachableException;
@@ -24,7 +27,9 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +53,7 @@ class TcpTransportTest {
     private final AddressBook addresses = new AddressBook();
     private final List<AutoCloseable> open = new CopyOnWriteArrayList<>();
     private final List<CompletableFuture<byte[]>> hanging = new CopyOnWriteArrayList<>();
+    private final Map<String, MemoryBudget> budgets = new HashMap<>();
     private final TcpTransport a = start("a", null);
     private final TcpTransport b = start("b", null);
 
@@ -115,6 +121,39 @@ class TcpTransportTest {
     }
 
     @Test
+    void aNodeWithoutMemorySkipsLargeMessagesAndTakesThoseBehindThem() {
+        Action grow = new Action("grow", Lane.WRITE);
+        Action control = new Action("control", Lane.CONTROL);
+        byte[] large = new byte[3 << 20];
+        b.register(grow, (_, _) -> CompletableFuture.completedFuture(large));
+        b.register(control, (_, request) -> CompletableFuture.completedFuture(request));
+        for (MemoryBudget budget : budgets.values()) {
+            try (MemoryClaim all = budget.open()) {
+                all.force(budget.limitBytes());
+                SluiceException refused = failureOf(a.call("b", HANG, large, PATIENCE));
+                assertThat(refused.status()).isEqualTo(429);
+                assertThat(DroppedReply.caused(refused)).isFalse();
+                assertThat(DroppedReply.caused(failureOf(a.call("b", grow, HELLO, PATIENCE))))
+                        .isTrue();
+                assertThat(a.call("b", ECHO, HELLO, PATIENCE).join()).isEqualTo(HELLO);
+                assertThat(a.call("b", control, large, PATIENCE).join()).hasSameSizeAs(large);
+            }
+            assertThat(a.call("b", grow, large, PATIENCE).join()).hasSameSizeAs(large);
+        }
+        assertThat(hanging).isEmpty();
+        eventually(() -> assertThat(budgets.values()).allMatch(budget -> budget.usedBytes() == 0));
+    }
+
+    @Test
+    void bothEndsCountACallUntilItEnds() {
+        CompletableFuture<byte[]> call = a.call("b", HANG, new byte[1 << 20], PATIENCE);
+        eventually(() -> assertThat(hanging).hasSize(1));
+        assertThat(budgets.values()).allMatch(budget -> budget.usedBytes() >= 1 << 20);
+        call.cancel(false);
+        eventually(() -> assertThat(budgets.values()).allMatch(budget -> budget.usedBytes() == 0));
+    }
+
+    @Test
     void aStrangerIsHungUpOn() throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), b.port())) {
             socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
@@ -169,7 +208,14 @@ class TcpTransportTest {
     }
 
     private TcpTransport start(String name, Security security) {
-        TcpTransport transport = new TcpTransport(vertx, name, "127.0.0.1", 0, addresses, security);
+        TcpTransport transport = new TcpTransport(
+                vertx,
+                name,
+                "127.0.0.1",
+                0,
+                addresses,
+                security,
+                budgets.computeIfAbsent(name, _ -> new MemoryBudget(1 << 30)));
         addresses.put(name, "127.0.0.1:" + transport.port());
         transport.register(ECHO, (_, request) -> CompletableFuture.completedFuture(request));
         transport.register(HANG, (_, _) -> {

@@ -35,8 +35,8 @@ public record NodeContext(
      * What a node like this one replays, flushes and publishes in about half of the 10 s in which writes must resume. It is
      * also the most that the log's uploads and replays keep in the heap.
      */
-    public static long logBytesFor(int cores, long heapBytes) {
-        return Math.min(Math.clamp(cores, 4, 12) * (8L << 20), heapBytes / 10);
+    public static long logBytesFor(int cores, long memoryBytes) {
+        return Math.min(Math.clamp(cores, 4, 12) * (8L << 20), memoryBytes);
     }
 
     /** More is quicker as several packs side by side, but each costs a request of the writer and of every follower. */

@@ -5,10 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.json.Json;
+import io.sluice.memory.ClaimedOutput;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.Errors;
 import io.sluice.rest.RestResponse;
 import io.sluice.write.Revision;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -24,8 +25,8 @@ final class Answers {
         int writeTo(JsonGenerator out) throws IOException;
     }
 
-    static RestResponse object(@Nullable Token token, Fields fields) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
+    static RestResponse object(MemoryClaim memory, @Nullable Token token, Fields fields) {
+        ClaimedOutput bytes = new ClaimedOutput(memory, 1024);
         int status;
         try (JsonGenerator out = Json.MAPPER.createGenerator(bytes)) {
             out.writeStartObject();
@@ -35,13 +36,15 @@ final class Answers {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return RestResponse.json(status, bytes.toByteArray());
+        return RestResponse.json(status, bytes.finish());
     }
 
     /** The answer to a request for one document: its error if it has one, else the fields. */
-    static RestResponse single(DocumentRequest request, @Nullable Token token, Fields fields) {
+    static RestResponse single(MemoryClaim memory, DocumentRequest request, @Nullable Token token, Fields fields) {
         SluiceException error = request.error();
-        return error == null ? object(token, fields) : RestResponse.json(error.status(), errorBody(request, error));
+        return error == null
+                ? object(memory, token, fields)
+                : RestResponse.json(error.status(), errorBody(request, error));
     }
 
     static ObjectNode errorBody(DocumentRequest request, SluiceException error) {

@@ -4,6 +4,7 @@ import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.Errors;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
@@ -46,7 +47,7 @@ final class Dispatcher {
         this.schemas = schemas;
     }
 
-    CompletableFuture<Token> write(List<WriteRequest> writes, Refresh refresh, Duration hold) {
+    CompletableFuture<Token> write(List<WriteRequest> writes, Refresh refresh, Duration hold, MemoryClaim memory) {
         Map<String, List<WriteRequest>> byIndex = new LinkedHashMap<>();
         for (WriteRequest write : writes) {
             if (write.outcome == null)
@@ -67,7 +68,7 @@ final class Dispatcher {
                                 if (write.outcome == null)
                                     checkAlias(write, Objects.requireNonNull(targets.get(write.index)));
                             }
-                            return execute(writes, targets, items -> router.execute(items, refresh, hold));
+                            return execute(writes, targets, items -> router.execute(items, refresh, hold, memory));
                         },
                         executorFor(writes))
                 .whenComplete((_, _) -> firsts.forEach(FirstWrites::amend));
@@ -78,7 +79,7 @@ final class Dispatcher {
                 && known.type().equals(SluiceException.INDEX_NOT_FOUND);
     }
 
-    CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst) {
+    CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
         Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
         for (GetRequest get : gets) targets.computeIfAbsent(get.index, resolver::single);
         return settled(targets)
@@ -87,7 +88,8 @@ final class Dispatcher {
                             CompletableFuture<Void> ready = refreshFirst
                                     ? router.refreshShardsOf(items)
                                     : CompletableFuture.completedFuture(null);
-                            return ready.thenCompose(_ -> router.execute(items, Refresh.NO, WriteRouter.MAX_WAIT));
+                            return ready.thenCompose(
+                                    _ -> router.execute(items, Refresh.NO, WriteRouter.MAX_WAIT, memory));
                         }),
                         executorFor(gets));
     }

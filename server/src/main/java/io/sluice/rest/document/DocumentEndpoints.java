@@ -1,7 +1,9 @@
 package io.sluice.rest.document;
 
 import io.sluice.error.SluiceException;
+import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
@@ -32,16 +34,22 @@ public final class DocumentEndpoints {
                 .params("routing", "conflicts", "max_docs", "refresh", "wait_for_completion")
                 .params(IndexExpression.PARAMS)
                 .body()
-                .to(request -> new DeleteByQuery(router, request)
+                .to(request -> new DeleteByQuery(router, withTree(request))
                         .start(resolver.resolve(
                                 IndexExpression.explicit(request).withOptions(request)))));
     }
 
+    private static RestRequest withTree(RestRequest request) {
+        request.memory().add(JsonSize.of(request.body()).treeBytes());
+        return request;
+    }
+
     /** See {@link io.sluice.rest.Sources}. */
-    public CompletableFuture<Optional<byte[]>> source(String index, String id, @Nullable String routing) {
+    public CompletableFuture<Optional<byte[]>> source(
+            String index, String id, @Nullable String routing, MemoryClaim memory) {
         GetRequest get = new GetRequest(new RestRequest("GET", Map.of("index", index, "id", id), new byte[0]));
         get.routing = routing;
-        return dispatcher.get(List.of(get), false).thenApply(_ -> {
+        return dispatcher.get(List.of(get), false, memory).thenApply(_ -> {
             SluiceException error = get.error();
             if (error != null) throw error;
             return Optional.ofNullable(get.found()).map(Document::source);

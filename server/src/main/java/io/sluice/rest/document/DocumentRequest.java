@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One document's part of a request, from its parsing to its answer. One thread at a time works on it. */
 abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
+    /** What its part of the answer takes while that is written, even if it is an error. */
+    static final int ANSWER_BYTES = 800;
+
+    /** That and the objects on its way, without its document. */
+    static final int MEMORY_BYTES = ANSWER_BYTES + 400;
+
     /** As the client named it, until it is resolved. */
     @Nullable
     String index;

@@ -53,7 +53,7 @@ final class GetEndpoints {
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
         GetRequest get = new GetRequest(request);
-        return send(List.of(get), request, token -> Answers.single(get, token, get::writeFields));
+        return send(List.of(get), request, token -> Answers.single(request.memory(), get, token, get::writeFields));
     }
 
     private CompletableFuture<RestResponse> source(RestRequest request) {
@@ -75,7 +75,7 @@ final class GetEndpoints {
         return send(
                 gets,
                 request,
-                token -> Answers.object(token, out -> {
+                token -> Answers.object(request.memory(), token, out -> {
                     out.writeArrayFieldStart("docs");
                     for (GetRequest get : gets) writeEntry(out, get);
                     out.writeEndArray();
@@ -92,6 +92,8 @@ final class GetEndpoints {
             if (gets.size() + entries.size() > MAX_DOCS)
                 throw SluiceException.invalid("a multi-get may name " + MAX_DOCS + " documents");
             for (JsonNode entry : entries) {
+                // An entry's error is written twice, the second time as its own root cause.
+                request.memory().add(DocumentRequest.MEMORY_BYTES + DocumentRequest.ANSWER_BYTES);
                 GetRequest get = new GetRequest(request);
                 if (key.equals("ids")) get.set("_id", entry);
                 else if (entry.isObject()) entry.forEachEntry(get::set);
@@ -122,7 +124,10 @@ final class GetEndpoints {
             List<GetRequest> gets, RestRequest request, Function<@Nullable Token, RestResponse> answer) {
         Token presented = request.token();
         return dispatcher
-                .get(gets, request.flag("refresh", false))
-                .thenApply(token -> answer.apply(presented == null ? null : presented.merge(token)));
+                .get(gets, request.flag("refresh", false), request.memory())
+                .thenApply(token -> {
+                    request.memory().spare(2L * gets.size() * DocumentRequest.ANSWER_BYTES);
+                    return answer.apply(presented == null ? null : presented.merge(token));
+                });
     }
 }

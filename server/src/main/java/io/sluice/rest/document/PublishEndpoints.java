@@ -4,6 +4,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
@@ -92,7 +93,7 @@ final class PublishEndpoints {
     }
 
     private static RestResponse done(List<IndexMetadata> indices) {
-        return Answers.object(null, out -> {
+        return Answers.object(MemoryClaim.uncounted(), null, out -> {
             Answers.writeShards(
                     out, indices.stream().mapToInt(IndexMetadata::shards).sum());
             return 200;

@@ -78,18 +78,23 @@ final class WriteEndpoints {
         write.finish(RawJson.of(verb == Verb.INDEX || verb == Verb.CREATE ? request.requiredBody() : request.body()));
         boolean forced = refresh(request) == Refresh.NOW;
         return send(
-                List.of(write), request, token -> Answers.single(write, token, out -> write.writeFields(out, forced)));
+                List.of(write),
+                request,
+                token -> Answers.single(request.memory(), write, token, out -> write.writeFields(out, forced)));
     }
 
     private CompletableFuture<RestResponse> bulk(RestRequest request) {
         long startNanos = System.nanoTime();
         SourceFilter filter = request.sourceFilter();
-        List<WriteRequest> writes = BulkParser.parse(request.requiredBody(), verb -> fromUrl(verb, request, filter));
+        List<WriteRequest> writes = BulkParser.parse(request.requiredBody(), verb -> {
+            request.memory().add(DocumentRequest.MEMORY_BYTES);
+            return fromUrl(verb, request, filter);
+        });
         boolean forced = refresh(request) == Refresh.NOW;
         return send(
                 writes,
                 request,
-                token -> Answers.object(token, out -> {
+                token -> Answers.object(request.memory(), token, out -> {
                     out.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
                     out.writeBooleanField("errors", writes.stream().anyMatch(write -> write.error() != null));
                     out.writeArrayFieldStart("items");
@@ -121,8 +126,19 @@ final class WriteEndpoints {
         if (!request.param("wait_for_active_shards", "all").equals("all")) request.integer("wait_for_active_shards", 1);
         Token presented = request.token();
         return dispatcher
-                .write(writes, refresh(request), request.duration("timeout", WriteRouter.MAX_WAIT))
-                .thenApply(token -> answer.apply(presented == null ? null : presented.merge(token)));
+                .write(writes, refresh(request), request.duration("timeout", WriteRouter.MAX_WAIT), request.memory())
+                .thenApply(token -> {
+                    request.memory().spare((long) writes.size() * DocumentRequest.ANSWER_BYTES);
+                    try {
+                        return answer.apply(presented == null ? null : presented.merge(token));
+                    } catch (SluiceException e) {
+                        // A 4xx would say that nothing was applied.
+                        throw new SluiceException(
+                                503,
+                                "unavailable_shards_exception",
+                                "the writes may have been saved, but their answer could not be made: " + e.reason());
+                    }
+                });
     }
 
     private static WriteRequest fromUrl(Verb verb, RestRequest request, @Nullable SourceFilter filter) {

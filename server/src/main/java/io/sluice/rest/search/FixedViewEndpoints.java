@@ -47,6 +47,7 @@ final class FixedViewEndpoints {
                         .on("GET POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
                         .params("scroll", "scroll_id", "rest_total_hits_as_int")
                         .body()
+                        .changes()
                         .to(this::nextPage),
                 Route.named("clear_scroll", Role.READ)
                         .on("DELETE", "/_search/scroll", "/_search/scroll/{scroll_id}")

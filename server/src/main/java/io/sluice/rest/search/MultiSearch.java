@@ -3,6 +3,7 @@ package io.sluice.rest.search;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.Errors;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -41,12 +42,14 @@ final class MultiSearch {
     private final List<Item> items;
     private final int atOnce;
     private final Moment started;
+    private final MemoryClaim memory;
     private final List<CompletableFuture<Answer>> answers;
     private final AtomicInteger next = new AtomicInteger();
     private final AtomicLong heldBytes = new AtomicLong();
     private final CompletableFuture<RestResponse> response = new CompletableFuture<>();
 
-    private MultiSearch(List<Item> items, int atOnce, Moment started) {
+    private MultiSearch(List<Item> items, int atOnce, Moment started, MemoryClaim memory) {
+        this.memory = memory;
         this.items = items;
         this.atOnce = atOnce;
         this.started = started;
@@ -62,7 +65,7 @@ final class MultiSearch {
         List<Item> items = MultiSearchLines.parse(searches, request).stream()
                 .map(search -> new Item(search, search::answer))
                 .toList();
-        return new MultiSearch(items, atOnce, started).run();
+        return new MultiSearch(items, atOnce, started, request.memory()).run();
     }
 
     private CompletableFuture<RestResponse> run() {
@@ -103,7 +106,7 @@ final class MultiSearch {
     private RestResponse render() {
         Map<Integer, Answer.AgeLimit> limits = new HashMap<>();
         try {
-            JsonOutput out = new JsonOutput(1_024);
+            JsonOutput out = new JsonOutput(1_024, memory);
             out.json().writeStartObject();
             out.json().writeNumberField("took", started.ageMillis());
             out.json().writeArrayFieldStart("responses");
@@ -140,6 +143,6 @@ final class MultiSearch {
             anyOutdated |= tooOld != null;
             again.add(new Item(search, () -> tooOld == null ? answer : search.insteadOf(answer.join(), tooOld)));
         }
-        return anyOutdated ? new MultiSearch(again, atOnce, started).run() : null;
+        return anyOutdated ? new MultiSearch(again, atOnce, started, memory).run() : null;
     }
 }

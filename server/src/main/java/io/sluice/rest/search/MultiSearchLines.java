@@ -39,7 +39,8 @@ final class MultiSearchLines {
             SearchParameters parameters = new SearchParameters(new RestRequest(
                     request.method(),
                     withHeader(request, header),
-                    lines.remove().getBytes(StandardCharsets.UTF_8)));
+                    lines.remove().getBytes(StandardCharsets.UTF_8),
+                    request.memory()));
             items.add(searches.of(parameters, searches.body(parameters, false), false));
         }
         if (items.isEmpty()) throw SluiceException.invalid("no requests added");

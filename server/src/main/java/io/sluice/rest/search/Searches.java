@@ -5,7 +5,9 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
+import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
@@ -56,7 +58,8 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
 
     CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body, Moment started) {
         if (!body.lookups().isEmpty())
-            return lookUpTerms(body).thenCompose(filled -> resolve(parameters, filled, started));
+            return lookUpTerms(body, parameters.request().memory())
+                    .thenCompose(filled -> resolve(parameters, filled, started));
         SearchRequest.PointInTime pointInTime = body.request().pointInTime();
         return pointInTime == null
                 ? inIndices(parameters, body, started)
@@ -64,15 +67,18 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
     }
 
     /** One node fetches the values, so every shard filters by the same ones. */
-    private CompletableFuture<SearchBody> lookUpTerms(SearchBody body) {
+    private CompletableFuture<SearchBody> lookUpTerms(SearchBody body, MemoryClaim memory) {
         Map<TermsLookup, CompletableFuture<Optional<byte[]>>> documents = new HashMap<>();
         for (TermsLookup lookup : body.lookups())
-            documents.computeIfAbsent(lookup, _ -> sources.get(lookup.index(), lookup.id(), lookup.routing()));
+            documents.computeIfAbsent(lookup, _ -> sources.get(lookup.index(), lookup.id(), lookup.routing(), memory));
         // A large source must not be parsed on an I/O thread.
         return CompletableFuture.allOf(documents.values().toArray(CompletableFuture<?>[]::new))
-                .thenApplyAsync(_ -> TermsLookup.inline(
-                        body,
-                        lookup -> Objects.requireNonNull(documents.get(lookup)).join()));
+                .thenApplyAsync(_ -> TermsLookup.inline(body, lookup -> {
+                    Optional<byte[]> source =
+                            Objects.requireNonNull(documents.get(lookup)).join();
+                    source.ifPresent(json -> memory.add(JsonSize.of(json).treeBytes()));
+                    return source;
+                }));
     }
 
     private CompletableFuture<Search> inIndices(SearchParameters parameters, SearchBody body, Moment started) {
@@ -137,7 +143,13 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                 null,
                 isMixed(body.request(), shards));
         return new Search(
-                task, shards, preference, parameters.allowPartial(), parameters.timeout(body.request()), started);
+                task,
+                shards,
+                preference,
+                parameters.allowPartial(),
+                parameters.timeout(body.request()),
+                started,
+                parameters.request().memory());
     }
 
     private boolean isMixed(SearchRequest request, List<ShardRef> shards) {

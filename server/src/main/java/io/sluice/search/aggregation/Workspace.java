@@ -4,6 +4,7 @@ import io.sluice.error.SluiceException;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /** The memory that one search's aggregations hold on one node. It refuses to grow past its limit. */
 public final class Workspace {
@@ -12,14 +13,24 @@ public final class Workspace {
 
     static final int BYTES_PER_BUCKET = 160;
 
+    private static final int HOLD_STEP_BYTES = 64 << 10;
+
     private final long limitBytes;
+    private final LongConsumer hold;
     private final IdentityHashMap<Aggregation, Set<Object>> knownKeys = new IdentityHashMap<>(2);
     private long usedBytes;
+    private long heldBytes;
 
     final Batch batch = new Batch();
 
-    /** The limit is raised to what the largest allowed answer needs. */
+    /** One that no budget counts. */
     public Workspace(long limitBytes) {
+        this(limitBytes, _ -> {});
+    }
+
+    /** The limit is raised to what the largest allowed answer needs. {@code hold} is told of its growth, and may refuse it. */
+    public Workspace(long limitBytes, LongConsumer hold) {
+        this.hold = hold;
         this.limitBytes = Math.max(limitBytes, 2L * MAX_BUCKETS * BYTES_PER_BUCKET);
     }
 
@@ -33,6 +44,10 @@ public final class Workspace {
             throw tooManyBuckets("Counting them needs more than the " + (limitBytes >> 20)
                     + " MB that one search may use. Narrow the query, or split the terms with [include.partition].");
         }
+        if (usedBytes - heldBytes < HOLD_STEP_BYTES) return;
+        // As much again for the buckets when they are encoded.
+        hold.accept(2 * (usedBytes - heldBytes));
+        heldBytes = usedBytes;
     }
 
     /** Every key in the shards, matched or not, for an aggregation that also shows empty buckets. */

@@ -87,7 +87,7 @@ public record Answer(
 
     private byte[] write(long limitMillis) throws IOException {
         SearchRequest request = search.task().body().request();
-        JsonOutput out = new JsonOutput(Math.toIntExact(gathered.sizeBytes() + 512));
+        JsonOutput out = new JsonOutput(gathered.sizeBytes() + 512, search.memory());
         JsonGenerator json = out.json();
         json.writeStartObject();
         if (scrollId != null) json.writeStringField("_scroll_id", scrollId);
@@ -160,7 +160,7 @@ public record Answer(
         Bucket root = search.task()
                 .body()
                 .aggregations()
-                .newBucket(new Workspace(MemoryShares.ofThisProcess().oneSearch()));
+                .newBucket(new Workspace(MemoryShares.ofThisProcess().oneSearch(), search.memory()::add));
         for (byte[] part : gathered.aggregations()) root.add(new Decoder(part));
         json.writeObjectFieldStart("aggregations");
         root.renderChildren(new Output(

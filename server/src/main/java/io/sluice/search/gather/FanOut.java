@@ -144,6 +144,12 @@ final class FanOut {
         }
 
         private void answered(NodeAnswer answer) {
+            try {
+                search.memory().add(answer.findings().memoryBytes());
+            } catch (SluiceException noRoom) {
+                outcome.completeExceptionally(noRoom);
+                return;
+            }
             Map<Integer, Refusal> refusals = new HashMap<>();
             answer.refusals().forEach(refusal -> refusals.put(refusal.rank(), refusal));
             boolean usable = !answer.served().isEmpty();

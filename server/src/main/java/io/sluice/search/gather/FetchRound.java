@@ -54,10 +54,11 @@ final class FetchRound implements Peers.Listener {
             peers.watch(peer, reply, false, false, null, deadlineNanos, this);
             Cancellable.cancelWhenDone(outcome, reply);
             calls.add(reply.thenAccept(json -> {
+                search.memory().add(json.stream().mapToLong(hit -> hit.length).sum());
                 for (int i = 0; i < json.size(); i++)
                     page[positions.get(i)] = page[positions.get(i)].withJson(json.get(i));
             }));
-            reply.whenComplete((_, failure) -> {
+            calls.getLast().whenComplete((_, failure) -> {
                 if (failure != null) outcome.completeExceptionally(Failures.unwrap(failure));
             });
         });

@@ -160,8 +160,8 @@ public final class Gatherer {
         }
 
         private void startOver(Throwable failure) {
-            boolean pointless =
-                    failure instanceof SluiceException known && (known.status() == 400 || known.status() == 429);
+            boolean pointless = failure instanceof SluiceException known
+                    && (known.status() == 400 || known.status() == 413 || known.status() == 429);
             if (lastTry || pointless || result.isDone() || System.nanoTime() - deadlineNanos >= 0) {
                 result.completeExceptionally(failure);
                 return;

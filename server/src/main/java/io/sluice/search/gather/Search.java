@@ -1,5 +1,6 @@
 package io.sluice.search.gather;
 
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Moment;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
@@ -12,6 +13,7 @@ import java.util.List;
  *
  * @param shards each at the position of its rank
  * @param started when its first try began, from which the timeout counts
+ * @param memory is given what the nodes answer, and the answer that is made of that
  */
 public record Search(
         Task task,
@@ -19,7 +21,8 @@ public record Search(
         Preference preference,
         boolean allowPartial,
         Duration timeout,
-        Moment started) {
+        Moment started,
+        MemoryClaim memory) {
     /** A search of more shards than this is costly. */
     public static final int MAX_NARROW_SHARDS = 4;
 
@@ -57,6 +60,7 @@ public record Search(
                 preference,
                 false,
                 timeout,
-                started);
+                started,
+                memory);
     }
 }

@@ -41,6 +41,21 @@ public record Hit(
         out.bytes(json);
     }
 
+    /** The least heap that a hit takes. */
+    public static long memoryBytes(int sortKeys) {
+        return 128 + 48L * sortKeys;
+    }
+
+    public long memoryBytes() {
+        long bytes = memoryBytes(sortValues.size()) + json.length + textBytes(group);
+        for (Object value : sortValues) bytes += textBytes(value);
+        return bytes;
+    }
+
+    private static long textBytes(@Nullable Object value) {
+        return value instanceof String text ? 2L * text.length() : 0;
+    }
+
     public boolean fetched() {
         return json.length > 0;
     }

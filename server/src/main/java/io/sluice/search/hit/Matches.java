@@ -41,9 +41,9 @@ public record Matches(long total, boolean atLeast, float maxScore, List<Hit> hit
         return new Matches(total, parts.stream().anyMatch(Matches::atLeast), maxScore, best);
     }
 
-    public long jsonBytes() {
+    public long memoryBytes() {
         long bytes = 0;
-        for (Hit hit : hits) bytes += hit.json().length;
+        for (Hit hit : hits) bytes += hit.memoryBytes();
         return bytes;
     }
 }

@@ -149,7 +149,7 @@ public final class LuceneSearch {
 
         Bucket aggregate() throws IOException {
             Aggregations aggregations = task.body().aggregations();
-            Workspace workspace = new Workspace(memory.oneSearch());
+            Workspace workspace = new Workspace(memory.oneSearch(), pulse::hold);
             Bucket root = aggregations.newBucket(workspace);
             for (Part part : byRank.values()) {
                 Plan plan = part.plan;
@@ -185,12 +185,20 @@ public final class LuceneSearch {
             List<Matches> found = new ArrayList<>();
             for (Plan plan : compiled.values()) {
                 for (List<ShardScanner> shards : groups(plan)) {
+                    long docs = shards.stream()
+                            .mapToLong(shard -> shard.getIndexReader().maxDoc())
+                            .sum();
+                    pulse.hold(Math.min(request.window(), docs)
+                            * Hit.memoryBytes(request.sort().size()));
                     try (ShardGroup group = new ShardGroup(shards)) {
                         found.add(new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit));
                     }
                 }
             }
-            return Matches.merge(found, request);
+            Matches best = Matches.merge(found, request);
+            // Their sort values may be long strings, and are encoded too.
+            if (!request.sort().isEmpty() || request.collapse() != null) pulse.hold(3 * best.memoryBytes());
+            return best;
         }
 
         private List<List<ShardScanner>> groups(Plan plan) {
@@ -218,6 +226,8 @@ public final class LuceneSearch {
                         i,
                         Objects.requireNonNull(byRank.get(hits.get(i).rank())).fetch(hits.get(i), pulse));
                 bytes += fetched.get(i).json().length;
+                // A hit is kept, and then encoded in a buffer that doubles and is copied.
+                pulse.hold(4L * fetched.get(i).json().length);
                 // One hit is always allowed, so that any document can be read.
                 if (i > from) memory.requireRoomForAnswer(bytes);
             }

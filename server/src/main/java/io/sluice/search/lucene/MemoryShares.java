@@ -2,7 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.error.SluiceException;
 
-/** How searching divides a node's heap, in bytes. The caches come to about a seventh of it. */
+/** How searching divides a node's heap, in bytes. What it keeps must add up to no more than {@link HeapShares#caches}. */
 public record MemoryShares(long heapBytes) {
     public static MemoryShares ofThisProcess() {
         return new MemoryShares(Runtime.getRuntime().maxMemory());
@@ -30,6 +30,11 @@ public record MemoryShares(long heapBytes) {
 
     public long results() {
         return heapBytes / 32;
+    }
+
+    /** For the bodies of open scrolls and points in time. */
+    public long scrolls() {
+        return heapBytes / 64;
     }
 
     /** For one search's buckets, and again for its hits. */

@@ -14,12 +14,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.lucene.queries.function.FunctionMatchQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.DoubleValuesSource;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.RamUsageEstimator;
 import org.jspecify.annotations.Nullable;
 
 /** A request compiled for one version of one index. Threads share it. */
@@ -124,6 +126,15 @@ final class Plan {
     /** The query of a filter aggregation. */
     Query filter(JsonNode json) {
         return filters.computeIfAbsent(json, this::compile);
+    }
+
+    /** What its queries take, those of its aggregations included. The request and the schema are not its own. */
+    long memoryBytes() {
+        return Stream.concat(Stream.of(hitQuery.whole), filters.values().stream())
+                        .mapToLong(RamUsageEstimator::sizeOf)
+                        .sum()
+                // A highlighted field has a query of its own, or the search's compiled again.
+                * (1 + request.contents().highlights().size());
     }
 
     long now() {

@@ -6,21 +6,30 @@ import io.sluice.mapping.Schema;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.Task;
-import org.apache.lucene.util.RamUsageEstimator;
+import java.time.Duration;
 
 /** Remembers compiled requests. Any thread may call it. */
 final class Plans {
     private record Key(SearchBody body, IndexRef index) {}
 
+    private static final Duration UNUSED = Duration.ofMinutes(1);
+
     private final Cache<Key, Plan> cache;
+
+    /** A plan keeps its schema alive, which no weight can tell, so only those of an index's newest mapping are kept. */
+    private final Cache<String, Long> mappingVersions = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterAccess(UNUSED.multipliedBy(2))
+            .build();
 
     Plans(long maxBytes) {
         this.cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
+                .expireAfterWrite(UNUSED)
                 .maximumWeight(maxBytes)
                 .weigher((Key key, Plan plan) -> (int) Math.min(
                         Integer.MAX_VALUE,
-                        2L * key.body().memoryBytes() + RamUsageEstimator.sizeOf(plan.hitQuery.whole)))
+                        2L * key.body().memoryBytes() + key.index().memoryBytes() + plan.memoryBytes()))
                 .build();
     }
 
@@ -32,6 +41,15 @@ final class Plans {
 
     /** Call it once the plan has run, since only then is it known whether its aggregations read the clock. */
     void remember(Task task, IndexRef index, Plan plan) {
-        if (task.body().repeats() && !plan.usesClock()) cache.asMap().putIfAbsent(new Key(task.body(), index), plan);
+        if (!task.body().repeats() || plan.usesClock()) return;
+        Key key = new Key(task.body(), index);
+        if (cache.asMap().putIfAbsent(key, plan) != null) return;
+        long known = mappingVersions.get(index.uuid(), _ -> index.mappingVersion());
+        if (known == index.mappingVersion()) return;
+        long newest = mappingVersions.asMap().merge(index.uuid(), index.mappingVersion(), Math::max);
+        cache.asMap()
+                .keySet()
+                .removeIf(other -> other.index().uuid().equals(index.uuid())
+                        && other.index().mappingVersion() < newest);
     }
 }

@@ -4,4 +4,7 @@ package io.sluice.search.lucene;
 @FunctionalInterface
 public interface Pulse {
     void beat();
+
+    /** Call it before allocating much. It throws a 429 if the node has no room, and the bytes count until the work ends. Any thread may. */
+    default void hold(long bytes) {}
 }

@@ -13,6 +13,10 @@ import io.sluice.search.hit.Matches;
 public record Findings(Matches matches, byte[] aggregations) {
     public static final Findings NONE = new Findings(Matches.NONE, new byte[0]);
 
+    public long memoryBytes() {
+        return matches.memoryBytes() + aggregations.length;
+    }
+
     static Findings readFrom(Decoder in) {
         return new Findings(
                 new Matches(in.number(), in.flag(), Float.intBitsToFloat(in.fixedInt()), in.list(Hit::readFrom)),

@@ -14,6 +14,11 @@ public record IndexRef(
         String uuid,
         long mappingVersion,
         @Nullable String filter) {
+    /** An alias's filter can be long. */
+    public long memoryBytes() {
+        return 2L * (name.length() + (filter == null ? 0 : filter.length()));
+    }
+
     static IndexRef readFrom(Decoder in) {
         return new IndexRef(in.string(), in.string(), in.number(), in.optionalString());
     }

@@ -3,6 +3,8 @@ package io.sluice.search.serve;
 import io.sluice.capacity.Admission;
 import io.sluice.capacity.LowPriority;
 import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.search.lucene.Pulse;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,6 +39,7 @@ public final class Lane implements AutoCloseable {
     private final String name;
     private final int alwaysQueued;
     private final Admission admission;
+    private final MemoryBudget budget;
     private final Thread.Builder threadBuilder;
     private final Deque<Job<?>> queue = new ArrayDeque<>();
     private final Deque<Worker> idle = new ArrayDeque<>();
@@ -51,7 +54,8 @@ public final class Lane implements AutoCloseable {
      * @param alwaysQueued how many jobs may wait however slowly the queue moves. A queue that short is slow because the node is
      *     cold or its processors are taken, and refusing would spare nobody much
      */
-    Lane(String name, int threads, int maxStandIns, int alwaysQueued, Duration targetDelay) {
+    Lane(String name, int threads, int maxStandIns, int alwaysQueued, Duration targetDelay, MemoryBudget budget) {
+        this.budget = budget;
         this.name = name;
         this.alwaysQueued = alwaysQueued;
         this.freeTurns = threads;
@@ -161,6 +165,7 @@ public final class Lane implements AutoCloseable {
     private final class Job<T> implements Pulse {
         private final CompletableFuture<T> result = new CompletableFuture<>();
         private final long queuedNanos = System.nanoTime();
+        private final MemoryClaim memory = budget.open();
         private final Work<T> work;
         private final Runnable cleanup;
         private long startedNanos;
@@ -179,11 +184,17 @@ public final class Lane implements AutoCloseable {
             } catch (IOException | RuntimeException | Error e) {
                 result.completeExceptionally(e);
             }
+            memory.close();
             try {
                 cleanup.run();
             } catch (RuntimeException | Error e) {
                 LOG.error("cleaning up after a search failed", e);
             }
+        }
+
+        @Override
+        public void hold(long bytes) {
+            memory.add(bytes);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.sluice.search.serve;
 
+import io.sluice.memory.MemoryBudget;
 import java.time.Duration;
 
 /**
@@ -7,12 +8,12 @@ import java.time.Duration;
  * its own, and these run at a lower priority than those.
  */
 public record Lanes(Lane cheap, Lane costly) implements AutoCloseable {
-    public static Lanes forProcessors(int processors) {
+    public static Lanes forProcessors(int processors, MemoryBudget budget) {
         int threads = Math.max(1, processors - processors / 8);
         int costlyThreads = Math.max(1, processors * 3 / 4);
         return new Lanes(
-                new Lane("cheap", threads, Math.max(1, threads / 2), 64 * threads, Duration.ofMillis(25)),
-                new Lane("costly", costlyThreads, 0, 4 * costlyThreads, Duration.ofMillis(100)));
+                new Lane("cheap", threads, Math.max(1, threads / 2), 64 * threads, Duration.ofMillis(25), budget),
+                new Lane("costly", costlyThreads, 0, 4 * costlyThreads, Duration.ofMillis(100), budget));
     }
 
     @Override

@@ -22,8 +22,10 @@ import java.util.function.Supplier;
  * those checkpoints' views and judged their freshness, so a shared answer is as good as their own. Any thread may call it.
  */
 final class Results {
-    private static final int BYTES_PER_HIT = 160;
-    private static final int BYTES_PER_SHARD = 160;
+    private static final int BYTES_PER_SHARD = 320;
+
+    /** A kept result is encoded on a network thread for each caller, before anything counts that. */
+    private static final int LARGEST_KEPT_BYTES = 1 << 20;
 
     /** It leaves out the checkpoints, so that a popular search keeps its one place in the cache through refreshes. */
     record Question(SearchBody body, Share share, int countLimit, List<Shard> shards) {}
@@ -59,11 +61,9 @@ final class Results {
     }
 
     private static int weight(Question question, Finished result) {
-        Findings findings = result.findings();
-        long bytes = findings.matches().jsonBytes()
-                + findings.aggregations().length
-                + (long) BYTES_PER_HIT * findings.matches().hits().size()
-                + (long) BYTES_PER_SHARD * question.shards().size();
+        long bytes = result.findings().memoryBytes();
+        for (Shard shard : question.shards())
+            bytes += BYTES_PER_SHARD + shard.index().memoryBytes();
         return (int) Math.min(Integer.MAX_VALUE, bytes + question.body().memoryBytes());
     }
 
@@ -89,7 +89,8 @@ final class Results {
         if (flight.equals(fresh)) {
             searched.increment();
             CompletableFuture<Findings> work = Cancellable.map(search.get(), result -> {
-                if (result.timeless()) finished.put(question, new Finished(checkpoints, result.findings()));
+                if (result.timeless() && result.findings().memoryBytes() <= LARGEST_KEPT_BYTES)
+                    finished.put(question, new Finished(checkpoints, result.findings()));
                 return result.findings();
             });
             Cancellable.forward(work, flight.findings);

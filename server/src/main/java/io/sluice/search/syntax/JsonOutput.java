@@ -2,16 +2,22 @@ package io.sluice.search.syntax;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.json.Json;
-import java.io.ByteArrayOutputStream;
+import io.sluice.memory.ClaimedOutput;
+import io.sluice.memory.MemoryClaim;
 import java.io.IOException;
 
 /** JSON on its way into a byte array, which can take values that are JSON already. */
 public final class JsonOutput {
-    private final ByteArrayOutputStream bytes;
+    private final ClaimedOutput bytes;
     private final JsonGenerator json;
 
+    /** For a text that its maker counts, or that cannot be large. */
     public JsonOutput(int expectedBytes) throws IOException {
-        this.bytes = new ByteArrayOutputStream(expectedBytes);
+        this(expectedBytes, MemoryClaim.uncounted());
+    }
+
+    public JsonOutput(long expectedBytes, MemoryClaim memory) throws IOException {
+        this.bytes = new ClaimedOutput(memory, expectedBytes);
         this.json = Json.MAPPER.createGenerator(bytes);
     }
 
@@ -24,7 +30,7 @@ public final class JsonOutput {
         // The empty value makes the generator write the comma or colon that is due.
         json.writeRawValue("");
         json.flush();
-        bytes.writeBytes(value);
+        bytes.write(value);
     }
 
     /** NaN means no score, and is written as null. */
@@ -35,6 +41,6 @@ public final class JsonOutput {
 
     public byte[] finish() throws IOException {
         json.close();
-        return bytes.toByteArray();
+        return bytes.finish();
     }
 }

@@ -6,6 +6,8 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.answer.Answers;
@@ -13,6 +15,7 @@ import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.Search;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
+import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.HashSet;
@@ -56,15 +59,26 @@ public final class FixedViews {
     private final Transport transport;
     private final Answers answers;
     private final Peers peers;
+    private final long limitBytes;
     private final ConcurrentMap<String, OpenView> open = new ConcurrentHashMap<>();
     private final AtomicInteger opening = new AtomicInteger();
 
-    public FixedViews(ClusterView cluster, Transport transport, Answers answers, Peers peers) {
+    public FixedViews(
+            ClusterView cluster,
+            Transport transport,
+            Answers answers,
+            Peers peers,
+            MemoryBudget budget,
+            long limitBytes) {
+        this.limitBytes = limitBytes;
         this.cluster = cluster;
         this.transport = transport;
         this.answers = answers;
         this.peers = peers;
-        handle(NEXT_PAGE, in -> find(in.string(), Kind.SCROLL).nextPage(answers, in.number(), in.flag()));
+        handle(NEXT_PAGE, in -> {
+            MemoryClaim memory = budget.open();
+            return memory.closeAfter(find(in.string(), Kind.SCROLL).nextPage(answers, in.number(), in.flag(), memory));
+        });
         handleAtOnce(SHARDS, (in, out) -> {
             OpenView view = find(in.string(), Kind.POINT_IN_TIME);
             out.list(view.shards, ShardRef::writeTo)
@@ -121,7 +135,7 @@ public final class FixedViews {
         String id = ViewId.random(cluster.localNode()).toString();
         CompletableFuture<Answer> opened =
                 Cancellable.map(answers.to(search.under(lease(id, keepAliveMillis)), style), first -> {
-                    open.put(id, new OpenView(id, kind, first, keepAliveMillis));
+                    keep(id, new OpenView(id, kind, first, keepAliveMillis));
                     return kind == Kind.SCROLL
                             ? first.asScrollPage(id, first.gathered().total())
                             : first;
@@ -135,13 +149,29 @@ public final class FixedViews {
         return opened;
     }
 
+    /** One is always allowed, so that any search can be scrolled. */
+    private synchronized void keep(String id, OpenView view) {
+        long bytes = open.values().stream().mapToLong(OpenView::memoryBytes).sum();
+        if (bytes > 0 && bytes + view.memoryBytes() > limitBytes) {
+            throw SluiceException.rejected("the searches of this node's open scrolls take " + (bytes >> 20)
+                    + " MB of its memory, and this one does not fit beside them. Delete those that are finished.");
+        }
+        open.put(id, view);
+    }
+
     /** The JSON of a scroll's next page. */
     public CompletableFuture<byte[]> nextPage(String id, long keepAliveMillis, boolean totalAsInt) {
-        return callHome(
-                id,
-                Kind.SCROLL,
-                NEXT_PAGE,
-                new Encoder().string(id).number(keepAliveMillis).flag(totalAsInt));
+        Encoder request = new Encoder().string(id).number(keepAliveMillis).flag(totalAsInt);
+        return Cancellable.recover(callHome(id, Kind.SCROLL, NEXT_PAGE, request), failure -> {
+            if (!DroppedReply.caused(failure)) return CompletableFuture.failedFuture(failure);
+            // The scroll may have moved on, and a client that asked again would miss the page without knowing.
+            return close(id, Kind.SCROLL).handle((_, _) -> {
+                throw new SluiceException(
+                        503,
+                        "search_phase_execution_exception",
+                        "a page was lost for want of memory, so the scroll is closed. Start it again.");
+            });
+        });
     }
 
     public CompletableFuture<PinnedShards> shardsOf(String pointInTime, long keepAliveMillis) {

@@ -2,6 +2,7 @@ package io.sluice.search.view;
 
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
@@ -59,6 +60,11 @@ final class OpenView {
         return gathered.page().isEmpty() ? earlier : gathered.page().getLast().withJson(Hit.NOT_FETCHED);
     }
 
+    /** What it keeps alive at its home. */
+    long memoryBytes() {
+        return task.body().memoryBytes() + 128L * shards.size();
+    }
+
     synchronized FixedViews.Description describe() {
         return new FixedViews.Description(id, task.nowMillis(), keepAliveMillis);
     }
@@ -77,9 +83,16 @@ final class OpenView {
     }
 
     /** The scroll moves on only if the page is made, so a page that fails can be asked for again. */
-    CompletableFuture<byte[]> nextPage(Answers answers, long newKeepAliveMillis, boolean totalAsInt) {
+    CompletableFuture<byte[]> nextPage(
+            Answers answers, long newKeepAliveMillis, boolean totalAsInt, MemoryClaim memory) {
         Search search = new Search(
-                startPage(newKeepAliveMillis), shards, Preference.DEFAULT, false, timeout, Moment.now(Clock.SYSTEM));
+                startPage(newKeepAliveMillis),
+                shards,
+                Preference.DEFAULT,
+                false,
+                timeout,
+                Moment.now(Clock.SYSTEM),
+                memory);
         CompletableFuture<Answer> answer = answers.to(search, style.withTotalAsInt(totalAsInt));
         CompletableFuture<byte[]> page = new CompletableFuture<>();
         Cancellable.cancelWhenDone(page, answer);

@@ -9,6 +9,8 @@ import io.sluice.error.Failures;
 import io.sluice.id.ShardId;
 import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
@@ -39,6 +41,7 @@ public final class Primaries implements AutoCloseable {
     private final ClusterView cluster;
     private final PrimaryMemory memory = new PrimaryMemory(Runtime.getRuntime().maxMemory());
     private final Scheduler scheduler;
+    private final MemoryBudget budget;
     private final WriteCapacity capacity;
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
     private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
@@ -47,12 +50,15 @@ public final class Primaries implements AutoCloseable {
     private record Parked(ShardId shard, CompletableFuture<Boolean> woken) {}
 
     public Primaries(
-            CatalogService catalog, Schemas schemas, ClusterView cluster, Transport transport, Scheduler scheduler) {
+            CatalogService catalog,
+            Schemas schemas,
+            ClusterView cluster,
+            Transport transport,
+            Scheduler scheduler,
+            MemoryBudget budget) {
+        this.budget = budget;
         this.scheduler = scheduler;
-        this.capacity = new WriteCapacity(
-                scheduler,
-                Runtime.getRuntime().availableProcessors(),
-                Runtime.getRuntime().maxMemory());
+        this.capacity = new WriteCapacity(scheduler, Runtime.getRuntime().availableProcessors(), budget.limitBytes());
         this.catalog = catalog;
         this.schemas = schemas;
         this.cluster = cluster;
@@ -87,16 +93,20 @@ public final class Primaries implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> handleCall(byte[] request) {
+        List<Envelope> envelopes = new Decoder(request).list(Envelope::readFrom);
+        MemoryClaim claim = budget.open();
         List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
-        for (Envelope envelope : new Decoder(request).list(Envelope::readFrom))
-            replies.add(capacity.admit(envelope, () -> handle(envelope)));
+        for (Envelope envelope : envelopes) replies.add(capacity.admit(envelope, claim, () -> handle(envelope, claim)));
+        // The last step is a copy, since a caller that gives up cancels it, and the work goes on.
         return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> new Encoder()
                         .list(replies, (reply, out) -> reply.join().writeTo(out))
-                        .toBytes());
+                        .toBytes())
+                .whenComplete((_, _) -> claim.close())
+                .copy();
     }
 
-    private CompletableFuture<ShardReply> handle(Envelope envelope) {
+    private CompletableFuture<ShardReply> handle(Envelope envelope, MemoryClaim claim) {
         long arrivedMillis = scheduler.millis();
         return park(envelope)
                 .thenCompose(_ -> {
@@ -104,7 +114,7 @@ public final class Primaries implements AutoCloseable {
                     long parkedMillis = scheduler.millis() - arrivedMillis;
                     return queue == null
                             ? CompletableFuture.completedFuture(new ShardReply.NotHere())
-                            : queue.handle(envelope.afterWaiting(parkedMillis));
+                            : queue.handle(envelope.afterWaiting(parkedMillis), claim);
                 })
                 .exceptionally(failure ->
                         new ShardReply.Unknown(Failures.unwrap(failure).toString()));

@@ -8,6 +8,7 @@ import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
@@ -175,11 +176,11 @@ final class PrimaryShard implements Primary {
         }
     }
 
-    CompletableFuture<ShardReply> read(List<Operation> operations) throws IOException {
+    CompletableFuture<ShardReply> read(List<Operation> operations, MemoryClaim memory) throws IOException {
         if (!isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         List<Outcome> outcomes;
         try (ShardView published = storage.acquire()) {
-            outcomes = Reads.get(operations, documents, published);
+            outcomes = Reads.get(operations, documents, published, memory);
         }
         if (outcomes == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         counts.addGets(operations.size());

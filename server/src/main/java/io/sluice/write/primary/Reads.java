@@ -5,6 +5,7 @@ import io.sluice.index.ShardView;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.mapping.Schema;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.query.QueryCompiler;
 import io.sluice.write.Document;
 import io.sluice.write.Matches;
@@ -27,16 +28,21 @@ import org.jspecify.annotations.Nullable;
 
 /** What a primary answers from its documents without changing them. */
 final class Reads {
+    /** A document that is read is kept, and then encoded in a buffer that doubles and is copied. */
+    private static final int COPIES = 4;
+
     private Reads() {}
 
     /** Null if a get needs the published checkpoint, and there is none. */
     static @Nullable List<Outcome> get(
-            List<Operation> operations, ShardDocuments documents, @Nullable ShardView published) throws IOException {
+            List<Operation> operations, ShardDocuments documents, @Nullable ShardView published, MemoryClaim memory)
+            throws IOException {
         List<Outcome> outcomes = new ArrayList<>(operations.size());
         long bytes = 0;
+        Outcome refusal = null;
         for (Operation operation : operations) {
-            if (bytes > Batch.MAX_DOCUMENT_BYTES) {
-                outcomes.add(Batch.tooManyBytes());
+            if (refusal != null) {
+                outcomes.add(refusal);
                 continue;
             }
             Document found;
@@ -44,8 +50,11 @@ final class Reads {
                 found = documents.find(operation.id(), true);
             else if (published != null) found = findPublished(published, operation.id());
             else return null;
-            bytes += found == null ? 0 : found.sourceBytes();
-            outcomes.add(found == null ? new Outcome.Missing() : new Outcome.Found(found));
+            long size = found == null ? 0 : found.sourceBytes();
+            bytes += size;
+            if (!memory.tryAdd(COPIES * size)) refusal = new Outcome.Failed(memory.refusal());
+            outcomes.add(refusal != null ? refusal : found == null ? new Outcome.Missing() : new Outcome.Found(found));
+            if (bytes > Batch.MAX_DOCUMENT_BYTES) refusal = Batch.tooManyBytes();
         }
         return outcomes;
     }

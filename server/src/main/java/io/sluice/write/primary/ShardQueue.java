@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.Operation;
@@ -67,11 +68,11 @@ final class ShardQueue {
         return primary == candidate;
     }
 
-    /** The future never fails. */
-    CompletableFuture<ShardReply> handle(Envelope envelope) {
+    /** The future never fails. The documents that the request reads are added to {@code memory}. */
+    CompletableFuture<ShardReply> handle(Envelope envelope, MemoryClaim memory) {
         CompletableFuture<ShardReply> reply = switch (envelope.request()) {
             case ShardRequest.Writes writes -> write(envelope, writes);
-            case ShardRequest.Reads reads -> inTurn(envelope, () -> primary.read(reads.operations()));
+            case ShardRequest.Reads reads -> inTurn(envelope, () -> primary.read(reads.operations(), memory));
             case ShardRequest.AwaitVisible await -> primary.awaitVisible(await.seqNo(), await.publishNow());
             case ShardRequest.Refresh _ -> primary.refresh();
             case ShardRequest.Find find -> aside(finds, () -> primary.find(find));

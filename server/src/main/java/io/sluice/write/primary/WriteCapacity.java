@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.message.Envelope;
@@ -26,19 +27,18 @@ final class WriteCapacity implements AutoCloseable {
     private final long limitBytes;
     private final ExecutorService small;
     private final ExecutorService large;
-    private final InFlight node;
+
     private final Map<String, Share> shares = new ConcurrentHashMap<>();
 
     private record Share(InFlight inFlight, ShardQueue.Pools pools) {}
 
-    WriteCapacity(Scheduler scheduler, int cores, long heapBytes) {
+    WriteCapacity(Scheduler scheduler, int cores, long budgetBytes) {
         this.scheduler = scheduler;
         smallThreads = Math.max(2, cores);
         largeThreads = Math.max(1, cores * 3 / 4);
-        limitBytes = heapBytes / 8;
+        limitBytes = budgetBytes / 3;
         small = pool("write-small", smallThreads);
         large = pool("write-large", largeThreads);
-        node = new InFlight(limitBytes);
     }
 
     /** Its queue holds at most one task for each shard. What comes after its shutdown still gets an answer. */
@@ -57,21 +57,20 @@ final class WriteCapacity implements AutoCloseable {
         return share(indexUuid).pools();
     }
 
-    /** Runs the work if there is room for the request, and holds that room until the work's future completes. */
-    CompletableFuture<ShardReply> admit(Envelope envelope, Supplier<CompletableFuture<ShardReply>> work) {
+    /** Runs the work if the node and the index have room for the request. The index gets its room back when the work's future completes. */
+    CompletableFuture<ShardReply> admit(
+            Envelope envelope, MemoryClaim memory, Supplier<CompletableFuture<ShardReply>> work) {
         long cost = envelope.request().costBytes();
         InFlight index = share(envelope.shard().indexUuid()).inFlight();
         if (!index.tryAcquire(cost))
             return CompletableFuture.completedFuture(
                     new ShardReply.Refused(index.refusal("this index, on the primary's node,")));
-        if (!node.tryAcquire(cost)) {
+        if (!memory.tryAdd(cost)) {
             index.release(cost);
-            return CompletableFuture.completedFuture(new ShardReply.Refused(node.refusal("the primary's node")));
+            return CompletableFuture.completedFuture(
+                    new ShardReply.Refused(memory.refusal().reason()));
         }
-        return work.get().whenComplete((_, _) -> {
-            node.release(cost);
-            index.release(cost);
-        });
+        return work.get().whenComplete((_, _) -> index.release(cost));
     }
 
     void forget(Predicate<String> deletedIndex) {
@@ -82,7 +81,7 @@ final class WriteCapacity implements AutoCloseable {
         return shares.computeIfAbsent(
                 indexUuid,
                 _ -> new Share(
-                        new InFlight(limitBytes / 4 * 3),
+                        new InFlight(limitBytes),
                         new ShardQueue.Pools(
                                 inTurns(small, smallThreads), inTurns(large, largeThreads), this::startAside)));
     }

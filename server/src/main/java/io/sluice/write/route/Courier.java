@@ -5,11 +5,14 @@ import io.sluice.binary.Encoder;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
+import io.sluice.error.Failures;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Scheduler;
+import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -107,6 +110,14 @@ final class Courier implements AutoCloseable {
         open.values().forEach(request -> request.forEach(Delivery::giveUp));
     }
 
+    private static ShardReply replyFor(Delivery.Attempt attempt, Throwable failure) {
+        // The writes were applied. The next attempt gets their receipt.
+        boolean applied = DroppedReply.caused(failure) && attempt.envelope().request() instanceof ShardRequest.Writes;
+        return applied
+                ? new ShardReply.Unknown(String.valueOf(Failures.unwrap(failure).getMessage()))
+                : ShardReply.of(failure);
+    }
+
     private final class Call {
         private final String node;
         private final List<Delivery.Attempt> attempts = new ArrayList<>();
@@ -132,7 +143,9 @@ final class Courier implements AutoCloseable {
             var _ = call.thenApply(bytes -> new Decoder(bytes).list(ShardReply::readFrom))
                     .whenComplete((replies, failure) -> {
                         for (int i = 0; i < attempts.size(); i++) {
-                            settle(attempts.get(i), failure == null ? replies.get(i) : ShardReply.of(failure));
+                            settle(
+                                    attempts.get(i),
+                                    failure == null ? replies.get(i) : replyFor(attempts.get(i), failure));
                         }
                     });
             // A paused node never answers, so let go of the call once its requests were answered elsewhere.

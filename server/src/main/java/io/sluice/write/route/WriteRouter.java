@@ -6,10 +6,11 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Scheduler;
 import io.sluice.transport.Transport;
-import io.sluice.write.InFlight;
 import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -45,11 +46,14 @@ public final class WriteRouter implements AutoCloseable {
     /** A shard cannot flush while it applies a batch, so a larger share of a request goes as several, in turn. */
     private static final long MAX_BATCH_BYTES = 3 << 20;
 
+    /** A document that is read is kept, and then written into an answer that exists twice for a moment. */
+    private static final int ANSWER_COPIES = 2;
+
     private final Courier courier;
     private final LongAdder rejected = new LongAdder();
     private final Clock clock;
     private final Stamps stamps;
-    private final InFlight inFlight = new InFlight(Runtime.getRuntime().maxMemory() / 8);
+    private final MemoryBudget budget;
 
     /** When to answer a write. */
     public enum Refresh {
@@ -69,30 +73,42 @@ public final class WriteRouter implements AutoCloseable {
     /** One outcome for each item, in order, and a token that covers all that they wrote or read. */
     public record Results(List<Outcome> outcomes, Token token) {}
 
-    public WriteRouter(CatalogService catalog, ClusterView cluster, Transport transport, Scheduler scheduler) {
+    public WriteRouter(
+            CatalogService catalog,
+            ClusterView cluster,
+            Transport transport,
+            Scheduler scheduler,
+            MemoryBudget budget) {
+        this.budget = budget;
         clock = scheduler;
         stamps = new Stamps(scheduler.uniqueNumber());
         courier = new Courier(catalog, cluster, transport, scheduler);
         catalog.onChange(next -> stamps.forget(shard -> next.byUuid(shard.indexUuid()) == null));
     }
 
+    /** As below, for a caller that has not counted the items' memory. It fails, with a 429, only if none was sent. */
+    public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold) {
+        try (MemoryClaim memory = budget.open()) {
+            if (memory.tryAdd(items.stream()
+                    .mapToLong(item -> item.operation().costBytes())
+                    .sum())) return execute(items, refresh, hold, memory);
+            rejected.add(items.size());
+            return CompletableFuture.failedFuture(memory.refusal());
+        }
+    }
+
     /**
-     * Carries out items that all write or all read. Those of one shard are applied in order. It fails, with a 429, only
-     * if none was sent. Cancelling the future does not stop them.
+     * Carries out items that all write or all read. Those of one shard are applied in order. Cancelling the future does not
+     * stop them.
      *
      * @param hold how long to wait for a shard that has no primary, up to {@link #MAX_WAIT}
+     * @param memory counts the items already, and is given their outcomes. Items for which it has no room get a 429.
      */
-    public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold) {
-        long cost =
-                items.stream().mapToLong(item -> item.operation().costBytes()).sum();
-        if (!inFlight.tryAcquire(cost)) {
-            rejected.add(items.size());
-            return CompletableFuture.failedFuture(SluiceException.rejected(inFlight.refusal("this node")));
-        }
+    public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold, MemoryClaim memory) {
         Outcome[] outcomes = new Outcome[items.size()];
         Map<ShardId, Share> shares = new LinkedHashMap<>();
         for (int i = 0; i < items.size(); i++) {
-            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(items, outcomes, hold))
+            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(items, outcomes, hold, memory))
                     .positions
                     .add(i);
         }
@@ -101,17 +117,18 @@ public final class WriteRouter implements AutoCloseable {
         CompletableFuture<?>[] done = shares.values().stream()
                 .map(share -> share.send(patience, first::add).thenCompose(_ -> share.awaitVisible(refresh)))
                 .toArray(CompletableFuture[]::new);
+        CompletableFuture<Void> all = CompletableFuture.allOf(done);
+        memory.holdUntil(all);
         courier.deliver(first);
-        return CompletableFuture.allOf(done)
-                .whenComplete((_, _) -> inFlight.release(cost))
-                .thenApply(_ -> {
-                    SortedMap<ShardId, Long> seqNos = new TreeMap<>();
-                    shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo));
-                    for (Outcome outcome : outcomes) {
-                        if (outcome.isRefusal()) rejected.increment();
-                    }
-                    return new Results(Arrays.asList(outcomes), new Token(seqNos));
-                });
+        return all.thenApply(_ -> {
+            SortedMap<ShardId, Long> seqNos = new TreeMap<>();
+            shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo));
+            shares.values().forEach(share -> memory.spare(ANSWER_COPIES * share.outcomeBytes));
+            for (Outcome outcome : outcomes) {
+                if (outcome.isRefusal()) rejected.increment();
+            }
+            return new Results(Arrays.asList(outcomes), new Token(seqNos));
+        });
     }
 
     /** How many items this node has answered with a 429. */
@@ -185,11 +202,12 @@ public final class WriteRouter implements AutoCloseable {
         long cost = indexNames.size() * request.costBytes();
         List<Delivery> deliveries = new ArrayList<>();
         indexNames.forEach((shard, name) -> deliveries.add(new Delivery(name, shard, request, patience)));
-        if (inFlight.tryAcquire(cost)) {
-            var _ = Delivery.all(deliveries).whenComplete((_, _) -> inFlight.release(cost));
+        MemoryClaim memory = budget.open();
+        if (memory.tryAdd(cost)) {
+            var _ = memory.closeAfter(Delivery.all(deliveries));
             courier.deliver(deliveries);
         } else {
-            SluiceException refusal = SluiceException.rejected(inFlight.refusal("this node"));
+            SluiceException refusal = memory.refusal();
             deliveries.forEach(delivery -> delivery.reply().completeExceptionally(refusal));
         }
         return deliveries;
@@ -200,11 +218,14 @@ public final class WriteRouter implements AutoCloseable {
         private final List<Item> items;
         private final Outcome[] outcomes;
         private final Duration hold;
+        private final MemoryClaim memory;
         private final List<Integer> positions = new ArrayList<>();
         private int answered;
+        private long outcomeBytes;
         private long maxSeqNo = -1;
 
-        Share(List<Item> items, Outcome[] outcomes, Duration hold) {
+        Share(List<Item> items, Outcome[] outcomes, Duration hold, MemoryClaim memory) {
+            this.memory = memory;
             this.items = items;
             this.outcomes = outcomes;
             this.hold = hold;
@@ -221,10 +242,7 @@ public final class WriteRouter implements AutoCloseable {
             CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
                 if (stamp != null) stamps.finish(first.shard(), stamp);
                 if (reply instanceof ShardReply.Done done) {
-                    for (Outcome outcome : done.outcomes()) outcomes[positions.get(answered++)] = outcome;
-                    maxSeqNo = done.maxSeqNo();
-                    if (done.outcomes().getLast() instanceof Outcome.Failed last && last.isRefusal())
-                        failRest(0, last.cause());
+                    take(done, stamp != null);
                 } else {
                     failRest(batch.size(), (SluiceException) failure);
                 }
@@ -234,6 +252,22 @@ public final class WriteRouter implements AutoCloseable {
             return settled.thenCompose(_ -> answered == positions.size()
                     ? CompletableFuture.completedFuture(null)
                     : send(Delivery.Patience.from(clock, hold, MAX_WAIT), next -> courier.deliver(List.of(next))));
+        }
+
+        private void take(ShardReply.Done done, boolean wrote) {
+            maxSeqNo = done.maxSeqNo();
+            long bytes =
+                    done.outcomes().stream().mapToLong(Outcome::contentBytes).sum();
+            boolean room = bytes == 0 || memory.tryAdd((1 + ANSWER_COPIES) * bytes);
+            // What came of a write must be told, but no more are sent.
+            if (!room && wrote) memory.force((1 + ANSWER_COPIES) * bytes);
+            if (room || wrote) {
+                outcomeBytes += bytes;
+                for (Outcome outcome : done.outcomes()) outcomes[positions.get(answered++)] = outcome;
+            }
+            if (!room) failRest(0, memory.refusal());
+            else if (done.outcomes().getLast() instanceof Outcome.Failed last && last.isRefusal())
+                failRest(0, last.cause());
         }
 
         private List<Operation> nextBatch() {

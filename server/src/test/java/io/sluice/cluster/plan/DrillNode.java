@@ -7,6 +7,7 @@ import io.sluice.control.ClusterNode;
 import io.sluice.control.ClusterSettings;
 import io.sluice.http.Vertxes;
 import io.sluice.id.ShardId;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.security.Security;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
@@ -49,7 +50,8 @@ final class DrillNode implements AutoCloseable {
     DrillNode(Site site, int number, int nodes) {
         name = PlannedCluster.name(number);
         AddressBook addresses = new AddressBook();
-        transport = new TcpTransport(site.vertx(), name, "127.0.0.1", 0, addresses, site.security());
+        transport = new TcpTransport(
+                site.vertx(), name, "127.0.0.1", 0, addresses, site.security(), MemoryBudget.UNLIMITED);
         replication = new FakeReplication(name, site.bucket(), new TreeSet<>());
         var settings = new ClusterSettings(
                 name,

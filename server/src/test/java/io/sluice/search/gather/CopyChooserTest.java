@@ -7,6 +7,7 @@ import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.message.IndexRef;
@@ -46,7 +47,8 @@ class CopyChooserTest implements LocalCopies {
                 Preference.parse(preference),
                 false,
                 Duration.ofMinutes(1),
-                Moment.now(Clock.SYSTEM));
+                Moment.now(Clock.SYSTEM),
+                MemoryClaim.uncounted());
         return new CopyChooser(view, this, peers, () -> queueMillis * MILLI)
                 .choose(Target.of(shard), search, _ -> 0)
                 .peer()

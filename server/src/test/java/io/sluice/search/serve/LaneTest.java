@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ class LaneTest {
 
     @Test
     void aLongJobHoldsUpNoOtherAndStopsWhenCancelled() throws InterruptedException {
-        try (Lane lane = new Lane("test", 1, 1, 0, Duration.ofMillis(25))) {
+        try (Lane lane = new Lane("test", 1, 1, 0, Duration.ofMillis(25), MemoryBudget.UNLIMITED)) {
             CompletableFuture<Object> endless = runForEver(lane);
             assertThat(lane.submit(_ -> "done", () -> {})).succeedsWithin(PATIENCE);
             endless.cancel(false);
@@ -42,7 +43,7 @@ class LaneTest {
 
     @Test
     void aShortQueueIsNotRefusedHoweverLongItStands() throws InterruptedException {
-        try (Lane lane = new Lane("test", 1, 0, 3, Duration.ofMillis(1))) {
+        try (Lane lane = new Lane("test", 1, 0, 3, Duration.ofMillis(1), MemoryBudget.UNLIMITED)) {
             CompletableFuture<Object> endless = runForEver(lane);
             CompletableFuture<String> first = lane.submit(_ -> "done", () -> {});
             Thread.sleep(1_100);
@@ -56,7 +57,7 @@ class LaneTest {
 
     @Test
     void aFullQueueRefusesAtOnceAndCleansUp() {
-        try (Lane lane = new Lane("test", 1, 0, 0, Duration.ofHours(1))) {
+        try (Lane lane = new Lane("test", 1, 0, 0, Duration.ofHours(1), MemoryBudget.UNLIMITED)) {
             CompletableFuture<Object> endless = runForEver(lane);
             AtomicInteger cleanups = new AtomicInteger();
             List<CompletableFuture<String>> jobs = Stream.generate(

@@ -60,7 +60,7 @@ final class SizedNode implements ShardHost {
                 this,
                 GRACE_MILLIS,
                 NodeContext.PACK_BYTES,
-                NodeContext.logBytesFor(8, 8L << 30),
+                NodeContext.logBytesFor(8, 1L << 30),
                 () -> onNews.accept(this));
         replication = new Replication(context);
     }

@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.Operations;
 import io.sluice.write.message.Envelope;
@@ -25,15 +26,15 @@ class ShardQueueTest {
                     rig.mappings,
                     Scheduler.system(),
                     new ShardQueue.Pools(stalled::add, stalled::add, stalled::add));
-            var running = queue.handle(write(rig, "running"));
-            var waiting = queue.handle(write(rig, "waiting"));
+            var running = queue.handle(write(rig, "running"), MemoryClaim.uncounted());
+            var waiting = queue.handle(write(rig, "waiting"), MemoryClaim.uncounted());
             Thread.sleep(5_100);
 
-            assertThat(queue.handle(write(rig, "refused")))
+            assertThat(queue.handle(write(rig, "refused"), MemoryClaim.uncounted()))
                     .isCompletedWithValueMatching(ShardReply.Refused.class::isInstance);
 
             runAll(stalled);
-            CompletableFuture<ShardReply> later = queue.handle(write(rig, "later"));
+            CompletableFuture<ShardReply> later = queue.handle(write(rig, "later"), MemoryClaim.uncounted());
             runAll(stalled);
             assertThat(ShardRig.outcomes(running)).containsExactly("CREATED v1 s0 t1");
             assertThat(ShardRig.outcomes(waiting)).containsExactly("CREATED v1 s1 t1");
@@ -50,12 +51,12 @@ class ShardQueueTest {
                     rig.mappings,
                     Scheduler.system(),
                     new ShardQueue.Pools(stalled::add, stalled::add, stalled::add));
-            var running = queue.handle(write(rig, "running"));
+            var running = queue.handle(write(rig, "running"), MemoryClaim.uncounted());
             Envelope first = write(rig, "oldest").afterWaiting(40_000);
             Envelope second = write(rig, "old").afterWaiting(20_000);
-            var fresh = queue.handle(write(rig, "fresh"));
-            var old = queue.handle(second);
-            var oldest = queue.handle(first);
+            var fresh = queue.handle(write(rig, "fresh"), MemoryClaim.uncounted());
+            var old = queue.handle(second, MemoryClaim.uncounted());
+            var oldest = queue.handle(first, MemoryClaim.uncounted());
             runAll(stalled);
             assertThat(Stream.of(running, oldest, old, fresh).flatMap(reply -> ShardRig.outcomes(reply).stream()))
                     .containsExactly("CREATED v1 s0 t1", "CREATED v1 s1 t1", "CREATED v1 s2 t1", "CREATED v1 s3 t1");

@@ -6,6 +6,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
@@ -88,7 +89,7 @@ final class ShardRig implements AutoCloseable {
     }
 
     CompletableFuture<ShardReply> send(ShardRequest request, boolean inDoubt) {
-        return queue.handle(new Envelope(catalog.index().shard(0), inDoubt, 0, request));
+        return queue.handle(new Envelope(catalog.index().shard(0), inDoubt, 0, request), MemoryClaim.uncounted());
     }
 
     ShardRequest.Writes batch(Operation... operations) {

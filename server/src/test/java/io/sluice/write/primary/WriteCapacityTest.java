@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.ShardId;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
@@ -40,7 +41,9 @@ class WriteCapacityTest {
         try (WriteCapacity capacity = new WriteCapacity(Scheduler.system(), 1, 1 << 20)) {
             CompletableFuture<ShardReply> slow = new CompletableFuture<>();
             Function<String, CompletableFuture<ShardReply>> send = index -> capacity.admit(
-                    new Envelope(new ShardId(index, 0), false, 0, new ShardRequest.Refresh()), () -> slow);
+                    new Envelope(new ShardId(index, 0), false, 0, new ShardRequest.Refresh()),
+                    MemoryClaim.uncounted(),
+                    () -> slow);
             for (int i = 0; i < 1000; i++) {
                 var _ = send.apply("loading");
             }

@@ -12,6 +12,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
@@ -95,8 +96,15 @@ class WriteRouterTest {
         for (String name : List.of("a", "b"))
             nodes.put(
                     name,
-                    new Primaries(catalog, new Schemas(catalog), viewOf(name), new Network(name), Scheduler.system()));
-        router = new WriteRouter(catalog, viewOf("router"), new Network("router"), Scheduler.system());
+                    new Primaries(
+                            catalog,
+                            new Schemas(catalog),
+                            viewOf(name),
+                            new Network(name),
+                            Scheduler.system(),
+                            MemoryBudget.UNLIMITED));
+        router = new WriteRouter(
+                catalog, viewOf("router"), new Network("router"), Scheduler.system(), MemoryBudget.UNLIMITED);
         storage = LuceneStorage.open(folder, resources, _ -> {});
         assign("a");
         promote("a");

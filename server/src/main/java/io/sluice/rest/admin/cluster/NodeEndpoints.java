@@ -7,9 +7,9 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
-import io.sluice.rest.BodyBudget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
+import io.sluice.rest.RestServer;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.health.ProcessStats;
@@ -118,7 +118,7 @@ public final class NodeEndpoints {
                 String address = section.equals("http") ? httpAddress(member) : member.transportAddress();
                 ObjectNode listener = node.putObject(section).put("publish_address", address);
                 listener.putArray("bound_address").add(address);
-                if (section.equals("http")) listener.put("max_content_length_in_bytes", BodyBudget.LARGEST_BODY_BYTES);
+                if (section.equals("http")) listener.put("max_content_length_in_bytes", RestServer.largestBodyBytes());
                 else listener.putObject("profiles");
             }
         }

@@ -1,0 +1,182 @@
+package io.sluice.rest;
+
+import static io.sluice.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.Member;
+import io.sluice.launch.TestCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Requests within the documented limits, in numbers that come to many times the heap. No node may end, or answer wrongly. */
+final class MemoryIT {
+    private static final int CLIENTS = 64;
+    private static final int LARGE_DOCUMENTS = 160;
+    private static final int SMALL_DOCUMENTS = 10_000;
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--nodes=2", "--heap=768m", "--processors=8");
+
+    @BeforeAll
+    static void load() {
+        for (String index : List.of("large", "small", "written")) {
+            CLUSTER.createIndex(index, """
+                    {"settings": {"number_of_shards": 16, "number_of_replicas": 1},
+                     "mappings": {"dynamic": false, "properties": {"n": {"type": "long"}, "k": {"type": "keyword"}}}}""");
+        }
+        CLUSTER.call("POST", "/large/_bulk?refresh=true", bulk(LARGE_DOCUMENTS, id -> document(id, 50_000)))
+                .ok();
+        CLUSTER.call("POST", "/small/_bulk?refresh=true", bulk(SMALL_DOCUMENTS, id -> document(id, 2_000)))
+                .ok();
+    }
+
+    @AfterEach
+    void everyNodeRunsAndHasItsMemoryBack() {
+        for (Member node : CLUSTER.launcher().nodes()) {
+            assertThat(node.process()).as(node.name()).isPresent();
+            eventually(() -> assertThat(CLUSTER.callOn(node.name(), "GET", "/_metrics", "")
+                            .body()
+                            .lines())
+                    .filteredOn(line -> line.startsWith("sluice_request_memory_used_bytes "))
+                    .singleElement()
+                    .satisfies(line -> assertThat(Double.parseDouble(line.split(" ", -1)[1]))
+                            .isLessThan(40_000)));
+        }
+    }
+
+    @Test
+    void multiGetsOfHalfAGigabyteEachReturnSomeDocumentsAndRefuseTheRest() {
+        String ids = IntStream.range(0, 10_000)
+                .mapToObj(i -> "\"" + i % LARGE_DOCUMENTS + "\"")
+                .collect(Collectors.joining(",", "{\"ids\":[", "]}"));
+        Consumer<JsonNode> check =
+                answer -> assertThat(answer.path("docs")).hasSize(10_000).allSatisfy(entry -> {
+                    if (entry.has("error"))
+                        assertThat(entry.at("/error/type").asText()).isEqualTo("rejected_execution_exception");
+                    else
+                        assertThat(entry.at("/_source/n").asInt())
+                                .isEqualTo(entry.path("_id").asInt());
+                });
+        JsonNode alone = CLUSTER.call("POST", "/large/_mget", ids).ok();
+        check.accept(alone);
+        assertThat(alone.findValues("_source")).isNotEmpty();
+        crowd(8, "/large/_mget", ids, check);
+    }
+
+    @Test
+    void crowdsOfLargeSearchesAreAnsweredInFullOrRefused() {
+        Consumer<JsonNode> check = answer -> assertThat(answer.at("/hits/hits")).hasSize(SMALL_DOCUMENTS);
+        crowd(CLIENTS, "/small/_search", "{\"size\": 10000}", check);
+        crowd(CLIENTS, "/small/_search?pretty", "{\"size\": 10000, \"sort\": [\"k\"]}", check);
+        eventually(() -> check.accept(
+                CLUSTER.call("POST", "/small/_search", "{\"size\": 10000}").ok()));
+    }
+
+    @Test
+    void smallRequestsForLargeAnswersAndLargeQueriesAreCounted() {
+        String buckets = """
+                {}
+                {"size": 0, "aggs": {"h": {"histogram": {"field": "n", "interval": 0.2}, "aggs": {"s": {"stats": {"field": "n"}}}}}}
+                """;
+        crowd(
+                4,
+                "/small/_msearch",
+                buckets.repeat(100),
+                answer -> assertThat(answer.path("responses")).hasSize(100));
+        String terms = "{\"size\": 0, \"query\": {\"terms\": {\"n\": [" + "1,".repeat(60_000) + "2]}}}";
+        crowd(
+                CLIENTS,
+                "/small/_search",
+                terms,
+                answer -> assertThat(answer.at("/hits/total/value").asInt()).isEqualTo(2));
+    }
+
+    @Test
+    void clientsThatNeverReadTheirAnswersHoldOnlyTheBudget() throws IOException {
+        URI node = URI.create(CLUSTER.url());
+        List<Socket> idle = new ArrayList<>();
+        try {
+            for (int i = 0; i < CLIENTS; i++) {
+                idle.add(new Socket(node.getHost(), node.getPort()));
+                idle.getLast()
+                        .getOutputStream()
+                        .write("GET /small/_search?size=10000 HTTP/1.1\r\nHost: x\r\n\r\n"
+                                .getBytes(StandardCharsets.UTF_8));
+                assertThat(new String(idle.getLast().getInputStream().readNBytes(12), StandardCharsets.UTF_8))
+                        .isIn("HTTP/1.1 200", "HTTP/1.1 429");
+            }
+            assertThat(CLUSTER.get("/small/_doc/7").ok().at("/_source/n").asInt())
+                    .as("a small request")
+                    .isEqualTo(7);
+        } finally {
+            IOUtils.close(idle);
+        }
+    }
+
+    @Test
+    void aRefusedWriteWasNotApplied() {
+        String body = bulk(4_000, id -> document(id, 2_000));
+        long[] versions = new long[4_000];
+        crowd(
+                CLIENTS,
+                "/written/_bulk",
+                body,
+                answer -> answer.path("items").forEach(item -> {
+                    int status = item.at("/index/status").asInt();
+                    assertThat(status).as("%s", item).isIn(200, 201, 429);
+                    if (status != 429) versions[item.at("/index/_id").asInt()]++;
+                }));
+        String ids = IntStream.range(0, versions.length)
+                .mapToObj(id -> "\"" + id + "\"")
+                .collect(Collectors.joining(",", "{\"ids\":[", "]}"));
+        assertThat(CLUSTER.call("POST", "/written/_mget?_source=false", ids)
+                        .ok()
+                        .path("docs")
+                        .valueStream()
+                        .mapToLong(entry -> entry.path("_version").asLong())
+                        .toArray())
+                .isEqualTo(versions);
+    }
+
+    /** Sends the request from that many clients at once, through both nodes, and checks the answers one at a time. */
+    private static void crowd(int clients, String path, String body, Consumer<JsonNode> check) {
+        List<String> nodes = CLUSTER.nodeNames();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<TestCluster.Response>> answers = IntStream.range(0, clients)
+                    .mapToObj(i -> CompletableFuture.supplyAsync(
+                            () -> CLUSTER.callOn(nodes.get(i % nodes.size()), "POST", path, body), threads))
+                    .toList();
+            for (CompletableFuture<TestCluster.Response> answer : answers) {
+                if (!List.of(413, 429).contains(answer.join().status()))
+                    check.accept(answer.join().ok());
+            }
+        }
+    }
+
+    private static String bulk(int count, IntFunction<String> document) {
+        return IntStream.range(0, count)
+                .mapToObj(id -> "{\"index\":{\"_id\":\"" + id + "\"}}\n" + document.apply(id) + "\n")
+                .collect(Collectors.joining());
+    }
+
+    private static String document(int id, int bytes) {
+        return "{\"n\":" + id + ",\"k\":\"key-" + id + "\",\"filler\":\"" + "x".repeat(bytes) + "\"}";
+    }
+}

@@ -1,0 +1,69 @@
+package io.sluice.memory;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The heap that all of a node's requests hold, from a request's first byte until its client has read the answer, calls
+ * between nodes included. Nobody waits for it. Thread-safe.
+ *
+ * <p>Large requests leave some of it to small ones. Those that are still arriving leave more to those under way, or new bodies
+ * could take all the room that older ones need to finish.
+ */
+public final class MemoryBudget {
+    /** A claim up to this size is small. */
+    static final long SMALL_BYTES = 256 << 10;
+
+    /** For work that no client can multiply, and for tests. */
+    public static final MemoryBudget UNLIMITED = new MemoryBudget(Long.MAX_VALUE / 2);
+
+    private final long limitBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final LongAdder refusals = new LongAdder();
+
+    public MemoryBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** An empty claim, for work that is under way. */
+    public MemoryClaim open() {
+        return new MemoryClaim(this, false);
+    }
+
+    /** An empty claim for a client's request, which yields to all others until {@link MemoryClaim#arrived}. */
+    public MemoryClaim openForArrival() {
+        return new MemoryClaim(this, true);
+    }
+
+    public long limitBytes() {
+        return limitBytes;
+    }
+
+    public long usedBytes() {
+        return usedBytes.get();
+    }
+
+    /** How often a claim could not grow. */
+    public long refusals() {
+        return refusals.sum();
+    }
+
+    /** How full a claim of that size may make the budget. */
+    long ceiling(long claimBytes, boolean arriving) {
+        boolean small = claimBytes <= SMALL_BYTES;
+        int sixteenths = arriving ? (small ? 15 : 9) : (small ? 16 : 14);
+        return limitBytes / 16 * sixteenths;
+    }
+
+    boolean tryTake(long bytes, long ceiling) {
+        for (long used = usedBytes.get(); bytes <= ceiling - used; used = usedBytes.get()) {
+            if (usedBytes.compareAndSet(used, used + bytes)) return true;
+        }
+        refusals.increment();
+        return false;
+    }
+
+    void change(long bytes) {
+        usedBytes.addAndGet(bytes);
+    }
+}

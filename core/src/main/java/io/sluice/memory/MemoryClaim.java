@@ -1,0 +1,108 @@
+package io.sluice.memory;
+
+import io.sluice.error.SluiceException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One piece of work's part of a {@link MemoryBudget}. Add to it before allocating. It takes nothing more once it is closed, so
+ * work that has lost its client is stopped by its next step. Thread-safe.
+ */
+public final class MemoryClaim implements AutoCloseable {
+    private final MemoryBudget budget;
+    private boolean arriving;
+    private long bytes;
+    private long spareBytes;
+    private int holders = 1;
+    private boolean closed;
+
+    MemoryClaim(MemoryBudget budget, boolean arriving) {
+        this.budget = budget;
+        this.arriving = arriving;
+    }
+
+    /** One that always has room, and need not be closed. */
+    public static MemoryClaim uncounted() {
+        return MemoryBudget.UNLIMITED.open();
+    }
+
+    /** Throws a 429 if there is no room now, or a 413 if there never will be. */
+    public synchronized void add(long more) {
+        if (tryAdd(more)) return;
+        long ceiling = budget.ceiling(bytes + more, arriving);
+        if (bytes + more - spareBytes <= ceiling) throw refusal();
+        throw new SluiceException(
+                413,
+                "content_too_long_exception",
+                "this request needs more than the " + (ceiling >> 20)
+                        + " MB of memory that a node with this heap gives to one. Split it, or ask for less.");
+    }
+
+    public synchronized boolean tryAdd(long more) {
+        long fresh = more - spareBytes;
+        if (holders == 0 || (fresh > 0 && !budget.tryTake(fresh, budget.ceiling(bytes + fresh, arriving))))
+            return false;
+        bytes += Math.max(0, fresh);
+        spareBytes = Math.max(0, -fresh);
+        return true;
+    }
+
+    /** Bytes that were added ahead of their use. The next additions use them up, and so cannot be refused. */
+    public synchronized void spare(long ahead) {
+        spareBytes = Math.min(bytes, spareBytes + ahead);
+    }
+
+    /** Counts bytes that exist already and cannot be refused, such as the answer to a write. Others are refused in their place. */
+    public synchronized void force(long more) {
+        if (holders == 0) return;
+        budget.change(more);
+        bytes += more;
+    }
+
+    public synchronized void release(long fewer) {
+        force(-Math.min(fewer, bytes));
+        spareBytes = Math.min(spareBytes, bytes);
+    }
+
+    public synchronized long bytes() {
+        return bytes;
+    }
+
+    /** The request is here in full, and from now on counts as under way. */
+    public synchronized void arrived() {
+        arriving = false;
+    }
+
+    /** The 429 for work that {@link #tryAdd} had no room for. */
+    public SluiceException refusal() {
+        return SluiceException.rejected(
+                "out of memory for requests: those under way on this node hold " + (budget.usedBytes() >> 20) + " of "
+                        + (budget.limitBytes() >> 20) + " MB. Send this one again shortly");
+    }
+
+    /** Keeps the claim open until the work is done, even if its owner closes it sooner. */
+    public void holdUntil(CompletableFuture<?> work) {
+        synchronized (this) {
+            if (holders == 0) return;
+            holders++;
+        }
+        var _ = work.whenComplete((_, _) -> letGo());
+    }
+
+    /** Closes it once the work is done, and returns the work. */
+    public <T> CompletableFuture<T> closeAfter(CompletableFuture<T> work) {
+        var _ = work.whenComplete((_, _) -> close());
+        return work;
+    }
+
+    /** A second call does nothing. */
+    @Override
+    public synchronized void close() {
+        if (!closed) letGo();
+        closed = true;
+    }
+
+    private synchronized void letGo() {
+        if (holders == 1) release(bytes);
+        holders--;
+    }
+}

@@ -1,0 +1,76 @@
+package io.sluice.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonSize;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class MemoryBudgetTest {
+    private static final long MB = 1 << 20;
+
+    private final MemoryBudget budget = new MemoryBudget(16 * MB);
+
+    @Test
+    void arrivingRequestsLeaveRoomForThoseUnderWayAndLargeOnesForSmall() {
+        MemoryClaim body = budget.openForArrival();
+        assertThat(body.tryAdd(9 * MB)).isTrue();
+        assertThat(budget.openForArrival().tryAdd(MB)).isFalse();
+        body.arrived();
+        assertThat(body.tryAdd(5 * MB)).isTrue();
+        assertThat(budget.open().tryAdd(MB)).isFalse();
+        assertThat(budget.openForArrival().tryAdd(20_000)).isTrue();
+        assertThat(budget.refusals()).isEqualTo(2);
+    }
+
+    @Test
+    void onlyARequestThatCouldEverFitIsToldToComeAgain() {
+        budget.open().add(10 * MB);
+        assertThat(statusOf(() -> budget.open().add(5 * MB))).isEqualTo(429);
+        assertThat(statusOf(() -> budget.open().add(15 * MB))).isEqualTo(413);
+        assertThat(budget.usedBytes()).isEqualTo(10 * MB);
+    }
+
+    @Test
+    void workThatOutlivesItsClientStaysCounted() {
+        CompletableFuture<Void> work = new CompletableFuture<>();
+        MemoryClaim claim = budget.open();
+        claim.add(MB);
+        claim.holdUntil(work);
+        claim.close();
+        claim.close();
+        assertThat(budget.usedBytes()).isEqualTo(MB);
+
+        work.cancel(false);
+        claim.force(MB);
+        assertThat(claim.tryAdd(1)).isFalse();
+        assertThat(budget.usedBytes()).isZero();
+    }
+
+    @Test
+    void anAnswerWhoseRoomWasKeptIsWrittenThoughTheBudgetIsFull() {
+        MemoryClaim claim = budget.open();
+        claim.add(2 * MB);
+        claim.spare(2 * MB);
+        budget.open().force(20 * MB);
+
+        ClaimedOutput answer = new ClaimedOutput(claim, 10);
+        for (int i = 0; i < 1_024; i++) answer.write(new byte[1_024], 0, 1_024);
+        assertThat(statusOf(() -> answer.write(new byte[100_000], 0, 100_000))).isEqualTo(429);
+        assertThat(answer.finish()).hasSize(1 << 20);
+        assertThat(claim.bytes()).isEqualTo(MB);
+    }
+
+    @Test
+    void aTextIsSizedByItsValuesAndNotByWhatItsStringsHold() {
+        byte[] text = "{\"a\":[1,{},\",:{\\\"[\"],\"b\":2}".getBytes(StandardCharsets.UTF_8);
+        assertThat(JsonSize.of(text)).isEqualTo(new JsonSize(text.length, 7, 2, 3));
+    }
+
+    private static int statusOf(Runnable refused) {
+        return catchThrowableOfType(SluiceException.class, refused::run).status();
+    }
+}

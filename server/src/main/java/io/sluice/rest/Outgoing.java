@@ -1,0 +1,59 @@
+package io.sluice.rest;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.sluice.memory.MemoryClaim;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.impl.HttpServerConnection;
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.util.concurrent.TimeUnit;
+
+/** Sends answers, and keeps a client that does not read them from holding memory for good. For a connection's event loop. */
+final class Outgoing {
+    /** A client must move this much of a body or an answer in each period. */
+    static final int LEAST_PROGRESS_BYTES = 16 << 10;
+
+    static final long PROGRESS_MILLIS = 30_000;
+
+    private Outgoing() {}
+
+    /** A client may send requests without reading answers. Each then waits in its socket until those before it have left. */
+    static void whenEarlierAnswersAreRead(HttpServerRequest request, Runnable begin) {
+        if (!request.response().writeQueueFull()) {
+            begin.run();
+            return;
+        }
+        request.pause();
+        request.response().drainHandler(_ -> {
+            request.response().drainHandler(null);
+            request.resume();
+            begin.run();
+        });
+    }
+
+    /** Closes the claim once the kernel has the whole body, or the connection has closed. */
+    static void send(HttpServerRequest request, byte[] body, MemoryClaim memory) {
+        Future<Void> written = request.response().end(BufferInternal.buffer(Unpooled.wrappedBuffer(body)));
+        written.onComplete(_ -> memory.close());
+        Channel channel = ((HttpServerConnection) request.connection())
+                .channelHandlerContext()
+                .channel();
+        if (!channel.isWritable()) watch(channel, written, Long.MAX_VALUE);
+    }
+
+    private static void watch(Channel channel, Future<Void> written, long unsentBefore) {
+        ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+        if (queue == null || written.isComplete()) return;
+        long unsent = queue.totalPendingWriteBytes() - queue.currentProgress();
+        if (unsentBefore - unsent < LEAST_PROGRESS_BYTES) {
+            // The connection's own close would first wait for these bytes to leave.
+            channel.unsafe().close(channel.voidPromise());
+            return;
+        }
+        var next = channel.eventLoop()
+                .schedule(() -> watch(channel, written, unsent), PROGRESS_MILLIS, TimeUnit.MILLISECONDS);
+        written.onComplete(_ -> next.cancel(false));
+    }
+}
