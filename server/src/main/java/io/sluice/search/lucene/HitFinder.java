@@ -76,11 +76,17 @@ final class HitFinder {
         if (pageEnd != null && !pageEnd.isExact()) {
             TopDocsCollector<?> collector = sorted(null, 0);
             group.scan(plan.hitQuery, pageEnd.onlyLater(collector));
-            return counted(countLimit, hits(collector.topDocs()));
+            return counted(countLimit, hits(collector.topDocs().scoreDocs));
         }
+        ScoreDoc[] best = best();
+        if (best != null)
+            // A page that is not full has every match.
+            return best.length < request.window() && pageEnd == null
+                    ? matches(best.length, false, hits(best))
+                    : counted(countLimit, hits(best));
         // A collector that has counted enough prepares to skip, which is wasted on matches that are already listed.
         TopDocs top = top(collector(group.isShortlisted(plan.hitQuery) ? Integer.MAX_VALUE : Math.max(0, countLimit)));
-        return matches(top.totalHits.value(), top.totalHits.relation() != TotalHits.Relation.EQUAL_TO, hits(top));
+        return matches(top.totalHits.value(), top.totalHits.relation() != TotalHits.Relation.EQUAL_TO, hits(top.scoreDocs));
     }
 
     private Matches counted(int countLimit, List<Hit> hits) throws IOException {
@@ -88,8 +94,20 @@ final class HitFinder {
         return matches(total, total > countLimit, hits);
     }
 
-    private List<Hit> hits(TopDocs top) {
-        return Arrays.stream(top.scoreDocs).map(doc -> hit(doc, null)).toList();
+    /** Null if the matches must be scanned. */
+    private ScoreDoc @Nullable [] best() throws IOException {
+        BestHits best = BestHits.of(group, plan.hitQuery, request.window());
+        if (best == null) return null;
+        if (plan.sort.isEmpty()) return after == null ? best.byScore() : null;
+        int[] contenders = best.contenders(sort(), pageEnd == null ? null : pageEnd.values()[0]);
+        if (contenders == null) return null;
+        TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
+        group.replay(contenders, collector);
+        return collector.topDocs().scoreDocs;
+    }
+
+    private List<Hit> hits(ScoreDoc[] docs) {
+        return Arrays.stream(docs).map(doc -> hit(doc, null)).toList();
     }
 
     private long count(int limit) throws IOException {
@@ -127,8 +145,11 @@ final class HitFinder {
     }
 
     private TopDocsCollector<?> sorted(@Nullable FieldDoc last, int countLimit) {
-        Sort sort = new Sort(plan.sort.stream().map(SortColumn::field).toArray(SortField[]::new));
-        return new TopFieldCollectorManager(sort, request.window(), last, countLimit).newCollector();
+        return new TopFieldCollectorManager(sort(), request.window(), last, countLimit).newCollector();
+    }
+
+    private Sort sort() {
+        return new Sort(plan.sort.stream().map(SortColumn::field).toArray(SortField[]::new));
     }
 
     /** Of the documents that tie with the previous page's last hit, the last one that has been shown. */

@@ -50,6 +50,30 @@ final class ShardGroup implements Closeable {
         }
     }
 
+    /** Shows the collector these documents, which are ascending. It must not ask for scores. */
+    void replay(int[] docs, Collector collector) throws IOException {
+        List<LeafReaderContext> segments = reader().leaves();
+        for (int i = 0; i < docs.length; ) {
+            LeafReaderContext segment = segments.get(ReaderUtil.subIndex(docs[i], segments));
+            LeafCollector leaf = collector.getLeafCollector(segment);
+            for (int end = segment.docBase + segment.reader().maxDoc(); i < docs.length && docs[i] < end; i++)
+                leaf.collect(docs[i] - segment.docBase);
+            leaf.finish();
+        }
+    }
+
+    int docs() {
+        return reader().maxDoc();
+    }
+
+    void beat() {
+        shards.getFirst().pulse.beat();
+    }
+
+    private IndexReader reader() {
+        return combined != null ? combined : shards.getFirst().getIndexReader();
+    }
+
     boolean isShortlisted(Conjunction query) throws IOException {
         for (ShardScanner shard : shards) {
             if (shard.shortlist(query) == null) return false;

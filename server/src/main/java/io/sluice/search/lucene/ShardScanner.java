@@ -24,7 +24,7 @@ final class ShardScanner extends IndexSearcher {
 
     final int rank;
     private final SegmentColumns columns;
-    private final Pulse pulse;
+    final Pulse pulse;
     private @Nullable Conjunction listedFor;
     private @Nullable Shortlist shortlist;
 

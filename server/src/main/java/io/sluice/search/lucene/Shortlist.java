@@ -1,4 +1,5 @@
 package io.sluice.search.lucene;
+import io.sluice.search.best.Sieve;
 
 import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.search.lucene.Conjunction.Lead;
@@ -45,17 +46,17 @@ final class Shortlist {
         Shortlist shortlist = new Shortlist(segments);
         for (Query filter : query.filters) {
             if (filter.equals(lead.clause())) continue;
-            if (shortlist.size() > 0) shortlist.check(checker(filter, searcher), keeping(filter, columns), pulse);
+            if (shortlist.size() > 0) shortlist.check(Sieve.checker(filter, searcher), keeping(filter, columns), pulse);
         }
         for (Query exclusion : query.exclusions) {
-            if (shortlist.size() > 0) shortlist.check(checker(exclusion, searcher), Candidates::drop, pulse);
+            if (shortlist.size() > 0) shortlist.check(Sieve.checker(exclusion, searcher), Candidates::drop, pulse);
         }
         if (query.scored == null || shortlist.size() == 0) return shortlist;
         if (query.scoring) {
             Weight scorer = searcher.createWeight(searcher.rewrite(query.scored), ScoreMode.COMPLETE, 1);
             shortlist.check(scorer, Candidates::keepAndScore, pulse);
         } else {
-            shortlist.check(checker(query.scored, searcher), Candidates::keep, pulse);
+            shortlist.check(Sieve.checker(query.scored, searcher), Candidates::keep, pulse);
         }
         return shortlist;
     }
@@ -96,16 +97,6 @@ final class Shortlist {
             if (candidates.size() > 0) found.add(candidates);
         }
         return found;
-    }
-
-    /** Terms and doc values are as quick to check as to look up in the filter cache, and need no rewriting. */
-    private static Weight checker(Query query, IndexSearcher searcher) throws IOException {
-        ScoreMode mode = ScoreMode.COMPLETE_NO_SCORES;
-        return switch (query) {
-            case TermQuery term -> term.createWeight(searcher, mode, 1);
-            case IndexOrDocValuesQuery either -> either.getRandomAccessQuery().createWeight(searcher, mode, 1);
-            default -> searcher.createWeight(searcher.rewrite(query), mode, 1);
-        };
     }
 
     private static Check keeping(Query filter, SegmentColumns columns) {

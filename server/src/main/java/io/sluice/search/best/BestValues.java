@@ -1,0 +1,92 @@
+package io.sluice.search.best;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The documents of some shards that may be on the first page of a sort by a number. Each segment's values are walked from
+ * the best down, and only until the page is full. A sort whose matches are all far down is given up early.
+ */
+public final class BestValues {
+    /** Asking about a scattered document costs as much as scanning this many matches. */
+    private static final int SCANNED_DOCS_A_CHECK = 6;
+
+    /** And as much as reading this many values. */
+    private static final int VALUES_A_CHECK = 16;
+
+    /** Few enough not to matter beside the rest of a search. */
+    private static final int FREE_CHECKS = 2_048;
+
+    /** Keeps the list of contenders to a few hundred kilobytes, however many documents tie. */
+    private static final int MAX_CONTENDERS = 16_384;
+
+    final ValueOrder order;
+    final Runnable pulse;
+    private final Podium podium;
+    private final List<Podium.Place> contenders = new ArrayList<>();
+
+    /** In values read. */
+    private long effortLeft;
+
+    private BestValues(ValueOrder order, int wanted, long checks, Runnable pulse) {
+        this.order = order;
+        this.podium = new Podium(wanted);
+        this.effortLeft = checks * VALUES_A_CHECK;
+        this.pulse = pulse;
+    }
+
+    /** Ascending. They include the page, and whatever ties with its ends. Null if a scan is needed, or would be quicker. */
+    public static int @Nullable [] find(ValueOrder order, List<Shard> shards, int wanted, Runnable pulse)
+            throws IOException {
+        long docs = 0;
+        long scanned = 0;
+        for (Shard shard : shards) {
+            docs += shard.searcher().getIndexReader().maxDoc();
+            scanned += shard.sieve().scanLength();
+        }
+        long checks = FREE_CHECKS + scanned / SCANNED_DOCS_A_CHECK;
+        // Later segments displace the hits of earlier ones, so finding one takes a few times the distance between matches.
+        if (3.0 * wanted * docs / Math.max(1, scanned) > checks) return null;
+        BestValues best = new BestValues(order, wanted, checks, pulse);
+        boolean someLackIt = false;
+        for (Shard shard : shards) {
+            for (LeafReaderContext segment : shard.searcher().getLeafContexts()) {
+                ValueWalk walk = ValueWalk.of(best, shard, segment);
+                if (walk == null || !walk.run()) return null;
+                someLackIt |= !walk.coversEveryDoc();
+            }
+        }
+        Long missing = order.missing();
+        if (someLackIt && missing != null && missing >= order.first() && missing <= best.podium.lastKey()) return null;
+        return best.contenders.stream()
+                .filter(place -> best.admits(place.key(), place.doc()))
+                .mapToInt(Podium.Place::doc)
+                .sorted()
+                .toArray();
+    }
+
+    /** If false, it is false for all later documents too. */
+    boolean admits(long key, int doc) {
+        return key >= order.first() && !isPast(key, doc);
+    }
+
+    /** If true, it is true for all higher keys too. */
+    boolean isPast(long key, int doc) {
+        return key > order.last() || !podium.admits(key, order.tiesByDoc() ? doc : -1);
+    }
+
+    void offer(long key, int doc) {
+        contenders.add(new Podium.Place(key, doc));
+        Long shown = order.shown();
+        if (shown == null || key != shown) podium.offer(key, doc);
+    }
+
+    /** Returns whether the walk is still worth its cost. */
+    boolean spend(int valuesRead, int checks) {
+        effortLeft -= valuesRead + (long) checks * VALUES_A_CHECK;
+        return effortLeft >= 0 && contenders.size() <= MAX_CONTENDERS;
+    }
+}

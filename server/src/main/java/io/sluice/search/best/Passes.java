@@ -1,0 +1,74 @@
+package io.sluice.search.best;
+
+/**
+ * Chooses which sets of a formula's words to look for. A set is a bit mask. A pass over two or more words scores every
+ * document that has them all, whatever else it has. So a pass over one word is needed only for documents with that word
+ * alone, and can skip by that word's own scores.
+ */
+final class Passes {
+    static final int NONE = 0;
+
+    /** Far more than rounding can add to a score. */
+    static final float SLACK = 1.0001f;
+
+    /** For each set, the most that a document with just those words can score. */
+    private final float[] bounds;
+
+    private final boolean[] covered;
+
+    /** @param most each word's highest score, or {@link Formula#ABSENT} if no document has it */
+    Passes(Formula formula, float[] most) {
+        this.bounds = new float[1 << most.length];
+        this.covered = new boolean[bounds.length];
+        float[] scores = new float[most.length];
+        for (int set = 0; set < bounds.length; set++) {
+            for (int word = 0; word < most.length; word++) {
+                scores[word] = has(set, word) ? most[word] : Formula.ABSENT;
+                covered[set] |= has(set, word) && most[word] == Formula.ABSENT;
+            }
+            bounds[set] = formula.score(scores) * SLACK;
+            covered[set] |= bounds[set] < 0;
+        }
+    }
+
+    static boolean has(int set, int word) {
+        return (set & (1 << word)) != 0;
+    }
+
+    /** The most that the next pass can find. Negative if there is no next pass. */
+    float promise(float least) {
+        int set = choose(least);
+        return set == NONE ? Formula.ABSENT : bounds[set];
+    }
+
+    /** The next set to look for, or {@link #NONE} once every document that could score {@code least} has been seen. */
+    int next(float least) {
+        int chosen = choose(least);
+        covered[chosen] = true;
+        if (Integer.bitCount(chosen) > 1) {
+            for (int set = chosen; set < covered.length; set++) covered[set] |= (set & chosen) == chosen;
+        }
+        return chosen;
+    }
+
+    /** Of the open sets that no other pass would cover, the most promising, since it raises the bar for the rest. */
+    private int choose(float least) {
+        int best = NONE;
+        for (int set = 1; set < bounds.length; set++) {
+            if (isOpen(set, least) && (best == NONE || bounds[set] > bounds[best]) && !hasOpenPart(set, least))
+                best = set;
+        }
+        return best;
+    }
+
+    private boolean hasOpenPart(int set, float least) {
+        for (int part = (set - 1) & set; part != 0; part = (part - 1) & set) {
+            if (Integer.bitCount(part) > 1 && isOpen(part, least)) return true;
+        }
+        return false;
+    }
+
+    private boolean isOpen(int set, float least) {
+        return !covered[set] && bounds[set] >= least;
+    }
+}

@@ -1,0 +1,140 @@
+package io.sluice.search.best;
+import io.sluice.index.reader.Position;
+import io.sluice.index.reader.LiveSegment;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.IndexOrDocValuesQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TwoPhaseIterator;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
+
+/** What a hit must satisfy in one shard, for asking about a few scattered documents. */
+public final class Sieve {
+    /** Lucene opens the terms of a set up to this size one by one. For a larger one it lists all their documents first. */
+    private static final int MAX_TERMS_OF_A_SET = 16;
+
+    private record Clause(Weight weight, boolean wanted) {}
+
+    private final IndexSearcher shard;
+    private final List<Query> required;
+    private final List<Clause> clauses = new ArrayList<>();
+
+    private Sieve(IndexSearcher shard, List<Query> required, List<Query> excluded) throws IOException {
+        this.shard = shard;
+        this.required = required;
+        // A term is likely to reject the most.
+        for (Query query : required.stream()
+                .sorted(Comparator.comparing(query -> !(query instanceof TermQuery)))
+                .toList()) clauses.add(new Clause(checker(query, shard), true));
+        for (Query query : excluded) clauses.add(new Clause(checker(query, shard), false));
+    }
+
+    /** Null if a clause costs as much to open for one document as for all, since each pass over a segment opens it anew. */
+    public static @Nullable Sieve of(IndexSearcher shard, List<Query> required, List<Query> excluded)
+            throws IOException {
+        return Stream.concat(required.stream(), excluded.stream()).allMatch(Sieve::opensCheaply)
+                ? new Sieve(shard, required, excluded)
+                : null;
+    }
+
+    private static boolean opensCheaply(Query query) {
+        return switch (query) {
+            case TermQuery _, SynonymQuery _, PhraseQuery _, IndexOrDocValuesQuery _, FieldExistsQuery _ -> true;
+            case MatchAllDocsQuery _, MatchNoDocsQuery _ -> true;
+            case TermInSetQuery set -> set.getTermsCount() <= MAX_TERMS_OF_A_SET;
+            case ConstantScoreQuery constant -> opensCheaply(constant.getQuery());
+            case BoostQuery boosted -> opensCheaply(boosted.getQuery());
+            case DisjunctionMaxQuery best -> best.getDisjuncts().stream().allMatch(Sieve::opensCheaply);
+            case BooleanQuery bool -> bool.clauses().stream().allMatch(clause -> opensCheaply(clause.query()));
+            default -> false;
+        };
+    }
+
+    /** Terms and doc values are as quick to check as to look up in the filter cache, and need no rewriting. */
+    public static Weight checker(Query query, IndexSearcher searcher) throws IOException {
+        ScoreMode mode = ScoreMode.COMPLETE_NO_SCORES;
+        return switch (query) {
+            case TermQuery term -> term.createWeight(searcher, mode, 1);
+            case IndexOrDocValuesQuery either -> either.getRandomAccessQuery().createWeight(searcher, mode, 1);
+            default -> searcher.createWeight(searcher.rewrite(query), mode, 1);
+        };
+    }
+
+    /** About how many documents a scan would step through, judged by the largest segment. A poor guess only costs time. */
+    long scanLength() throws IOException {
+        LeafReaderContext largest = shard.getLeafContexts().stream()
+                .max(Comparator.comparingInt(segment -> segment.reader().maxDoc()))
+                .orElse(null);
+        if (largest == null) return 0;
+        long fewest = largest.reader().maxDoc();
+        for (Query query : required) {
+            if (query instanceof IndexOrDocValuesQuery || query instanceof MatchAllDocsQuery) continue;
+            ScorerSupplier matches = checker(query, shard).scorerSupplier(largest);
+            fewest = Math.min(fewest, matches == null ? 0 : matches.cost());
+        }
+        return fewest * shard.getIndexReader().maxDoc() / largest.reader().maxDoc();
+    }
+
+    Cursor open(LeafReaderContext segment) {
+        return new Cursor(segment);
+    }
+
+    /** It takes one segment's documents in ascending order, and opens a clause only when a document gets that far. */
+    final class Cursor {
+        private final LeafReaderContext segment;
+        private final Position position;
+        private final @Nullable DocIdSetIterator[] matches = new DocIdSetIterator[clauses.size()];
+        private final @Nullable TwoPhaseIterator[] confirmations = new TwoPhaseIterator[clauses.size()];
+
+        private Cursor(LeafReaderContext segment) {
+            this.segment = segment;
+            this.position = LiveSegment.of(segment.reader()).position();
+        }
+
+        boolean passes(int doc) throws IOException {
+            for (int i = 0; i < matches.length; i++) {
+                if (matches(i, doc) != clauses.get(i).wanted) return false;
+            }
+            return position.isLive(doc);
+        }
+
+        private boolean matches(int clause, int doc) throws IOException {
+            DocIdSetIterator docs = matches[clause];
+            if (docs == null) docs = matches[clause] = open(clause);
+            if ((docs.docID() < doc ? docs.advance(doc) : docs.docID()) != doc) return false;
+            TwoPhaseIterator confirmation = confirmations[clause];
+            return confirmation == null || confirmation.matches();
+        }
+
+        private DocIdSetIterator open(int clause) throws IOException {
+            ScorerSupplier supplier = clauses.get(clause).weight.scorerSupplier(segment);
+            if (supplier == null) return DocIdSetIterator.empty();
+            Scorer scorer = supplier.get(1);
+            TwoPhaseIterator confirmation = confirmations[clause] = scorer.twoPhaseIterator();
+            return confirmation == null ? scorer.iterator() : confirmation.approximation();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.sluice.search.lucene;
+
+import io.sluice.search.best.BestScores;
+import io.sluice.search.best.BestValues;
+import io.sluice.search.best.Shard;
+import io.sluice.search.best.Sieve;
+import io.sluice.search.best.ValueOrder;
+import io.sluice.search.column.Thresholds;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.Sort;
+import org.jspecify.annotations.Nullable;
+
+/** Puts a search of large shards to {@link BestScores} or {@link BestValues}. Null from any method means: scan. */
+final class BestHits {
+    /** In a smaller shard, counting the matches visits most of them anyway. */
+    private static final int LEAST_DOCS = 100_000;
+
+    /** A longer page has little to skip. */
+    private static final int MAX_WINDOW = 2_000;
+
+    private final ShardGroup group;
+    private final Conjunction query;
+    private final int window;
+
+    private BestHits(ShardGroup group, Conjunction query, int window) {
+        this.group = group;
+        this.query = query;
+        this.window = window;
+    }
+
+    static @Nullable BestHits of(ShardGroup group, Conjunction query, int window) throws IOException {
+        boolean large = group.docs() / group.shards.size() >= Thresholds.size(LEAST_DOCS, 1);
+        return large && window <= MAX_WINDOW && !group.isShortlisted(query) ? new BestHits(group, query, window) : null;
+    }
+
+    ScoreDoc @Nullable [] byScore() throws IOException {
+        Query words = query.scored;
+        List<Shard> shards = words == null ? null : shards(query.filters);
+        return words == null || shards == null ? null : BestScores.find(words, shards, window, group::beat);
+    }
+
+    /** The documents to offer to the sort's collector. */
+    int @Nullable [] contenders(Sort sort, @Nullable Object after) throws IOException {
+        ValueOrder order = ValueOrder.of(sort, after, query.filters);
+        if (order == null) return null;
+        List<Query> required = new ArrayList<>(query.filters);
+        if (query.scored != null) required.add(query.scored);
+        List<Shard> shards = shards(required);
+        return shards == null ? null : BestValues.find(order, shards, window, group::beat);
+    }
+
+    private @Nullable List<Shard> shards(List<Query> required) throws IOException {
+        List<Shard> shards = new ArrayList<>();
+        int firstDoc = 0;
+        for (ShardScanner scanner : group.shards) {
+            Sieve sieve = Sieve.of(scanner, required, query.exclusions);
+            if (sieve == null) return null;
+            shards.add(new Shard(scanner, firstDoc, sieve));
+            firstDoc += scanner.getIndexReader().maxDoc();
+        }
+        return shards;
+    }
+}

@@ -1,0 +1,216 @@
+package io.sluice.search.best;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.LongField;
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.MultiBits;
+import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.IndexOrDocValuesQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.SortedNumericSelector;
+import org.apache.lucene.search.SortedNumericSortField;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Random queries must find the very documents and scores that Lucene's own collectors do, ties included. */
+class BestHitsTest {
+    private static final Random RANDOM = new Random(Long.getLong("best.seed", 1));
+    private static final int ROUNDS = 1_500;
+    private static DirectoryReader reader;
+    private static IndexSearcher searcher;
+
+    /** The first segment is longer than a window of an intersection. */
+    @BeforeAll
+    static void index() throws IOException {
+        var config = new IndexWriterConfig(new WhitespaceAnalyzer())
+                .setMergePolicy(NoMergePolicy.INSTANCE)
+                .setRAMBufferSizeMB(256);
+        try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
+            for (int docs : new int[] {70_000, 3, 9_000, 700}) {
+                for (int i = 0; i < docs; i++) writer.addDocument(document(docs > 3));
+                writer.flush();
+            }
+            writer.deleteDocuments(new Term("kind", "k7"), new Term("title", "w31"));
+            reader = DirectoryReader.open(writer);
+        }
+        searcher = new IndexSearcher(reader);
+        searcher.setQueryCache(null);
+    }
+
+    @AfterAll
+    static void close() throws IOException {
+        reader.close();
+    }
+
+    @Test
+    void wordsScoreAsInLucene() throws IOException {
+        int taken = 0;
+        for (int round = 0; round < ROUNDS; round++) {
+            Query words = words(2);
+            List<Query> filters = some(BestHitsTest::filter);
+            List<Query> exclusions = RANDOM.nextInt(5) == 0 ? List.of(filter()) : List.of();
+            int wanted = pick(1, 10, 10, 150);
+            ScoreDoc[] found = BestScores.find(words, shard(filters, exclusions), wanted, () -> {});
+            if (found == null) continue;
+            taken++;
+            Query whole = whole(words, filters, exclusions);
+            var everyMatch = new TopScoreDocCollectorManager(wanted, Integer.MAX_VALUE);
+            assertThat(Arrays.toString(found))
+                    .as("%d of %s", wanted, whole)
+                    .isEqualTo(Arrays.toString(searcher.search(whole, everyMatch).scoreDocs));
+        }
+        assertThat(taken).isGreaterThan(ROUNDS / 2);
+    }
+
+    @Test
+    void contendersHoldThePageOfASort() throws IOException {
+        int taken = 0;
+        for (int round = 0; round < ROUNDS; round++) {
+            Sort sort = RANDOM.nextBoolean() ? new Sort(sortField()) : new Sort(sortField(), sortField());
+            List<Query> filters = some(() -> RANDOM.nextInt(4) == 0 ? words(1) : filter());
+            Query whole = whole(MatchAllDocsQuery.INSTANCE, filters, List.of());
+            int wanted = pick(1, 10, 40);
+            FieldDoc after = null;
+            for (int page = 0; page < 2; page++) {
+                ScoreDoc[] expected = searcher.search(
+                                whole, new TopFieldCollectorManager(sort, wanted, after, Integer.MAX_VALUE))
+                        .scoreDocs;
+                ValueOrder order = ValueOrder.of(sort, after == null ? null : after.fields[0], filters);
+                int[] contenders = BestValues.find(order, shard(filters, List.of()), wanted, () -> {});
+                if (contenders != null) {
+                    taken++;
+                    List<Integer> docs = Arrays.stream(contenders).boxed().toList();
+                    assertThat(docs)
+                            .as("%s by %s after %s", whole, sort, after)
+                            .containsAll(Stream.of(expected).map(hit -> hit.doc).toList());
+                    assertThat(Arrays.stream(contenders).distinct().count()).isEqualTo(contenders.length);
+                    for (int doc : docs.subList(0, Math.min(20, docs.size()))) {
+                        assertThat(searcher.explain(whole, doc).isMatch()).isTrue();
+                        assertThat(MultiBits.getLiveDocs(reader).get(doc)).isTrue();
+                    }
+                }
+                if (expected.length == 0) break;
+                after = (FieldDoc) expected[expected.length - 1];
+            }
+        }
+        assertThat(taken).isGreaterThan(ROUNDS / 2);
+    }
+
+    private static List<Shard> shard(List<Query> filters, List<Query> exclusions) throws IOException {
+        return List.of(new Shard(searcher, 0, Sieve.of(searcher, filters, exclusions)));
+    }
+
+    private static Query whole(Query scored, List<Query> filters, List<Query> exclusions) {
+        BooleanQuery.Builder all = new BooleanQuery.Builder().add(scored, Occur.MUST);
+        filters.forEach(filter -> all.add(filter, Occur.FILTER));
+        exclusions.forEach(exclusion -> all.add(exclusion, Occur.MUST_NOT));
+        return all.build();
+    }
+
+    private static Document document(boolean withNumbers) {
+        Document document = new Document();
+        document.add(new TextField("title", text(1 + RANDOM.nextInt(6)), Field.Store.NO));
+        if (RANDOM.nextInt(8) > 0) document.add(new TextField("body", text(1 + RANDOM.nextInt(40)), Field.Store.NO));
+        document.add(new StringField("kind", "k" + RANDOM.nextInt(12), Field.Store.NO));
+        document.add(new LongField("full", RANDOM.nextInt(100_000) - 500, Field.Store.NO));
+        if (!withNumbers) return document;
+        document.add(new LongField("tied", RANDOM.nextInt(40), Field.Store.NO));
+        if (RANDOM.nextBoolean()) document.add(new LongField("gappy", RANDOM.nextInt(3_000), Field.Store.NO));
+        if (RANDOM.nextInt(50) == 0)
+            document.add(new LongField("extreme", pick(Long.MIN_VALUE, Long.MAX_VALUE, 0L), Field.Store.NO));
+        for (int i = RANDOM.nextInt(3); i > 0; i--)
+            document.add(new LongField("several", RANDOM.nextInt(100), Field.Store.NO));
+        return document;
+    }
+
+    private static String text(int length) {
+        return Stream.generate(BestHitsTest::word).limit(length).collect(Collectors.joining(" "));
+    }
+
+    private static String word() {
+        return "w" + (int) Math.exp(RANDOM.nextDouble() * 9);
+    }
+
+    private static Query words(int depth) {
+        Query query = switch (RANDOM.nextInt(depth == 0 ? 1 : 5)) {
+            case 0 -> new TermQuery(new Term(pick("title", "title", "body"), RANDOM.nextInt(30) == 0 ? "none" : word()));
+            case 1, 2 -> new DisjunctionMaxQuery(parts(depth), pick(0f, 0f, 0.3f, 1f));
+            default -> {
+                Occur occur = pick(Occur.SHOULD, Occur.SHOULD, Occur.MUST);
+                BooleanQuery.Builder bool = new BooleanQuery.Builder();
+                parts(depth).forEach(part -> bool.add(part, occur));
+                yield bool.setMinimumNumberShouldMatch(occur == Occur.SHOULD ? pick(0, 0, 1, 2) : 0)
+                        .build();
+            }
+        };
+        return RANDOM.nextInt(3) == 0 ? new BoostQuery(query, pick(3f, 0.7f, 1.1f, 0f)) : query;
+    }
+
+    private static List<Query> parts(int depth) {
+        return Stream.generate(() -> words(depth - 1)).limit(pick(2, 2, 3)).toList();
+    }
+
+    private static Query filter() {
+        if (RANDOM.nextInt(3) == 0) return new TermQuery(new Term("kind", "k" + RANDOM.nextInt(13)));
+        long from = RANDOM.nextInt(30);
+        long to = from + pick(0, 20, 2_000, 90_000);
+        String field = numberField();
+        return new IndexOrDocValuesQuery(
+                LongPoint.newRangeQuery(field, from, to), SortedNumericDocValuesField.newSlowRangeQuery(field, from, to));
+    }
+
+    private static SortField sortField() {
+        return new SortedNumericSortField(
+                numberField(),
+                SortField.Type.LONG,
+                RANDOM.nextBoolean(),
+                SortedNumericSelector.Type.MIN,
+                pick(Long.MAX_VALUE, Long.MIN_VALUE, 20L));
+    }
+
+    private static String numberField() {
+        return pick("full", "full", "tied", "tied", "gappy", "gappy", "extreme", "several");
+    }
+
+    private static List<Query> some(Supplier<Query> query) {
+        return Stream.generate(query).limit(RANDOM.nextInt(3)).toList();
+    }
+
+    @SafeVarargs
+    private static <T> T pick(T... choices) {
+        return choices[RANDOM.nextInt(choices.length)];
+    }
+}
