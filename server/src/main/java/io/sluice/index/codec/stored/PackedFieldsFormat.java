@@ -1,0 +1,44 @@
+package io.sluice.index.codec.stored;
+
+import java.io.IOException;
+import java.util.function.LongSupplier;
+import org.apache.lucene.codecs.StoredFieldsFormat;
+import org.apache.lucene.codecs.StoredFieldsReader;
+import org.apache.lucene.codecs.StoredFieldsWriter;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.SegmentInfo;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+
+/**
+ * Binary stored fields in one file, which docs/index-files.md describes. An instance serves one shard's writer, so that
+ * its segments share a dictionary and a merge copies their values without unpacking them.
+ */
+public final class PackedFieldsFormat extends StoredFieldsFormat {
+    static final String NAME = "SluicePackedFields";
+    static final int VERSION = 0;
+
+    private final PackingPolicy policy;
+
+    /** @param shardDocs how many documents the shard has now */
+    public PackedFieldsFormat(LongSupplier shardDocs) {
+        this.policy = new PackingPolicy(shardDocs);
+    }
+
+    static String fileOf(SegmentInfo segment) {
+        return IndexFileNames.segmentFileName(segment.name, "", "fdt");
+    }
+
+    @Override
+    public StoredFieldsReader fieldsReader(Directory directory, SegmentInfo segment, FieldInfos fields, IOContext context)
+            throws IOException {
+        return PackedFieldsReader.open(directory, segment, fields, context);
+    }
+
+    @Override
+    public StoredFieldsWriter fieldsWriter(Directory directory, SegmentInfo segment, IOContext context)
+            throws IOException {
+        return new PackedFieldsWriter(directory.createOutput(fileOf(segment), context), segment, policy);
+    }
+}

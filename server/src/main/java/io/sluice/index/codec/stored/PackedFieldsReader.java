@@ -1,0 +1,122 @@
+package io.sluice.index.codec.stored;
+import org.apache.lucene.util.packed.DirectWriter;
+import org.apache.lucene.util.packed.DirectReader;
+
+import java.io.IOException;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.codecs.StoredFieldsReader;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.SegmentInfo;
+import org.apache.lucene.index.StoredFieldDataInput;
+import org.apache.lucene.index.StoredFieldVisitor;
+import org.apache.lucene.store.DataAccessHint;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FileTypeHint;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.util.LongValues;
+import org.apache.lucene.util.packed.DirectMonotonicReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one segment's stored fields. Each thread has a clone of its own. */
+final class PackedFieldsReader extends StoredFieldsReader {
+    /** What the clones share. */
+    private record Trailer(
+            FieldInfos fields,
+            long offsetsStart,
+            long offsetsLength,
+            @Nullable Dictionary dictionary) {}
+
+    private final IndexInput in;
+    private final Trailer trailer;
+    private final boolean original;
+    private @Nullable LongValues starts;
+
+    private PackedFieldsReader(IndexInput in, Trailer trailer, boolean original) {
+        this.in = in;
+        this.trailer = trailer;
+        this.original = original;
+    }
+
+    static PackedFieldsReader open(Directory directory, SegmentInfo segment, FieldInfos fields, IOContext context)
+            throws IOException {
+        IndexInput in = directory.openInput(
+                PackedFieldsFormat.fileOf(segment), context.withHints(FileTypeHint.DATA, DataAccessHint.RANDOM));
+        try {
+            int version = PackedFieldsFormat.VERSION;
+            CodecUtil.checkIndexHeader(in, PackedFieldsFormat.NAME, version, version, segment.getId(), "");
+            CodecUtil.retrieveChecksum(in);
+            in.seek(in.length() - CodecUtil.footerLength() - Long.BYTES);
+            long trailerStart = in.readLong();
+            in.seek(trailerStart);
+            long offsetsStart = in.readVLong();
+            byte[] bytes = readBytes(in, in.readVInt());
+            Dictionary dictionary = bytes.length == 0 ? null : new Dictionary(bytes);
+            return new PackedFieldsReader(
+                    in, new Trailer(fields, offsetsStart, trailerStart - offsetsStart, dictionary), true);
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(in);
+            throw e;
+        }
+    }
+
+    @Override
+    public void document(int doc, StoredFieldVisitor visitor) throws IOException {
+        in.seek(startOf(doc));
+        for (int left = in.readVInt(); left > 0; left--) {
+            int tag = in.readVInt();
+            FieldInfo field = trailer.fields.fieldInfo(tag >>> Packing.BITS);
+            Packing packing = Packing.of(tag);
+            int stored = in.readVInt();
+            int length = packing == Packing.PLAIN ? stored : in.readVInt();
+            switch (visitor.needsField(field)) {
+                case YES -> {
+                    Value value = new Value(packing, readBytes(in, stored), length, trailer.dictionary);
+                    visitor.binaryField(field, new StoredFieldDataInput(value, length));
+                }
+                case NO -> in.skipBytes(stored);
+                case STOP -> {
+                    return;
+                }
+            }
+        }
+    }
+
+    private long startOf(int doc) throws IOException {
+        if (starts == null)
+            starts = DirectReader.getInstance(
+                    in.randomAccessSlice(trailer.offsetsStart, trailer.offsetsLength),
+                    DirectWriter.bitsRequired(trailer.offsetsStart));
+        return starts.get(doc);
+    }
+
+    private static byte[] readBytes(IndexInput in, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        in.readBytes(bytes, 0, length);
+        return bytes;
+    }
+
+    @Override
+    public StoredFieldsReader clone() {
+        return new PackedFieldsReader(in.clone(), trailer, false);
+    }
+
+    @Override
+    public StoredFieldsReader getMergeInstance() {
+        return clone();
+    }
+
+    @Override
+    public void checkIntegrity() throws IOException {
+        CodecUtil.checksumEntireFile(in);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (!original) return;
+        in.close();
+        if (trailer.dictionary != null) trailer.dictionary.close();
+    }
+}

@@ -1,0 +1,15 @@
+package io.sluice.index.codec.stored;
+
+/** How one value is stored. The ordinals are part of the format. */
+enum Packing {
+    PLAIN,
+    ZSTD,
+    ZSTD_WITH_DICTIONARY;
+
+    static final int BITS = 2;
+    private static final Packing[] ALL = values();
+
+    static Packing of(int tag) {
+        return ALL[tag & ((1 << BITS) - 1)];
+    }
+}

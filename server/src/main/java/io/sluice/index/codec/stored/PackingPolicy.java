@@ -1,0 +1,51 @@
+package io.sluice.index.codec.stored;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one shard's writer packs, and with which dictionary. journal/stored-fields.md has the measurements. Thread-safe. */
+final class PackingPolicy {
+    /** A segment with fewer bytes of values neither repays a copy of the dictionary nor has enough to train one. */
+    static final int BYTES_FOR_A_DICTIONARY = 2 << 20;
+
+    /** A smaller shard fits in memory, so unpacking each hit would cost it time and save it none. */
+    private static final int DOCS_OF_A_LARGE_SHARD = 100_000;
+
+    private static final int LEAST_BYTES_IN_A_LARGE_SHARD = 128;
+    private static final int LEAST_BYTES_IN_A_SMALL_SHARD = 4_096;
+
+    /** A catalog drifts, so a dictionary is replaced once it has packed this many values. */
+    private static final long VALUES_A_DICTIONARY = 50_000_000;
+
+    private final LongSupplier shardDocs;
+    private @Nullable Dictionary current;
+    private long packedWithCurrent;
+
+    PackingPolicy(LongSupplier shardDocs) {
+        this.shardDocs = shardDocs;
+    }
+
+    /** Shorter values stay plain. */
+    int leastBytes() {
+        return isLarge() ? LEAST_BYTES_IN_A_LARGE_SHARD : LEAST_BYTES_IN_A_SMALL_SHARD;
+    }
+
+    private boolean isLarge() {
+        return shardDocs.getAsLong() >= DOCS_OF_A_LARGE_SHARD;
+    }
+
+    synchronized @Nullable Dictionary dictionary(Supplier<List<byte[]>> samples) {
+        if (!isLarge()) return null;
+        if (current == null || packedWithCurrent > VALUES_A_DICTIONARY) {
+            current = Dictionary.train(samples.get());
+            packedWithCurrent = 0;
+        }
+        return current;
+    }
+
+    synchronized void onPackedWithDictionary(long values) {
+        packedWithCurrent += values;
+    }
+}
