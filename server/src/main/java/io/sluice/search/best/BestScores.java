@@ -1,4 +1,5 @@
 package io.sluice.search.best;
+import org.apache.lucene.search.DocAndFloatFeatureBuffer;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,9 +17,7 @@ import org.jspecify.annotations.Nullable;
  * norms, and what it finds usually rules out the long postings altogether.
  */
 public final class BestScores {
-    /** A scan led by a filter pays about this many postings' worth for each of the filter's documents. */
-    private static final int POSTINGS_A_FILTERED_DOC = 60;
-
+    final DocAndFloatFeatureBuffer batch = new DocAndFloatFeatureBuffer();
     final Runnable pulse;
     private final Podium podium;
 
@@ -27,7 +26,7 @@ public final class BestScores {
         this.pulse = pulse;
     }
 
-    /** Best first. Null if this is not such a query, or if a scan would be quicker. */
+    /** Best first. Null if this is not such a query. */
     public static ScoreDoc @Nullable [] find(Query query, List<Shard> shards, int wanted, Runnable pulse)
             throws IOException {
         BestScores best = new BestScores(wanted, pulse);
@@ -35,12 +34,7 @@ public final class BestScores {
         for (Shard shard : shards) {
             List<Formula> formulas = Formula.alternatives(shard.searcher().rewrite(query));
             if (formulas == null) return null;
-            long fewest = Long.MAX_VALUE;
-            for (Formula formula : formulas) {
-                searches.add(new ScoreSearch(best, formula, shard));
-                fewest = Math.min(fewest, searches.getLast().postings());
-            }
-            if (shard.sieve().scanLength() * POSTINGS_A_FILTERED_DOC < fewest) return null;
+            for (Formula formula : formulas) searches.add(new ScoreSearch(best, formula, shard));
         }
         Intersection intersection = new Intersection();
         for (ScoreSearch next; (next = mostPromising(searches)) != null; ) next.runNextPass(intersection);

@@ -2,63 +2,47 @@ package io.sluice.search.best;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.index.TermState;
-import org.apache.lucene.index.TermStates;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.DocAndFloatFeatureBuffer;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.TermScorer;
-import org.apache.lucene.search.similarities.Similarity.SimScorer;
-import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link Passes} of one formula over one shard. */
 final class ScoreSearch {
+    /** Scoring a document that an intersection found costs about as much as reading this many postings of a filter. */
+    private static final int POSTINGS_A_SCORE = 20;
+
     private final BestScores best;
     private final Formula formula;
     private final Shard shard;
-    private final TermStates[] states;
-    private final @Nullable SimScorer[] scoring;
-    private final float[] most;
+
+    /** Those that the shard has, the weightiest first. */
+    private final List<ShardWord> words = new ArrayList<>();
+
     private final Passes passes;
+    private @Nullable Heat heat;
 
     ScoreSearch(BestScores best, Formula formula, Shard shard) throws IOException {
         this.best = best;
         this.formula = formula;
         this.shard = shard;
-        int words = formula.words().size();
-        this.states = new TermStates[words];
-        this.scoring = new SimScorer[words];
-        this.most = new float[words];
-        IndexSearcher searcher = shard.searcher();
-        for (int i = 0; i < words; i++) {
-            Formula.Word word = formula.words().get(i);
-            states[i] = TermStates.build(searcher, word.term(), true);
-            most[i] = Formula.ABSENT;
-            if (states[i].docFreq() == 0) continue;
-            SimScorer scores = scoring[i] = searcher.getSimilarity()
-                    .scorer(
-                            word.boost(),
-                            searcher.collectionStatistics(word.term().field()),
-                            searcher.termStatistics(word.term(), states[i].docFreq(), states[i].totalTermFreq()));
-            most[i] = scores.score(Float.MAX_VALUE, 1);
+        float[] most = new float[formula.words().size()];
+        Arrays.fill(most, Formula.ABSENT);
+        for (int i = 0; i < most.length; i++) {
+            ShardWord word = ShardWord.of(i, formula.words().get(i), shard.searcher());
+            if (word == null) continue;
+            words.add(word);
+            most[i] = word.most();
         }
+        words.sort(Comparator.comparingDouble(ShardWord::most).reversed());
         this.passes = new Passes(formula, most);
-    }
-
-    long postings() {
-        long postings = 0;
-        for (TermStates word : states) postings += word.docFreq();
-        return postings;
     }
 
     float promise() {
@@ -67,20 +51,31 @@ final class ScoreSearch {
 
     void runNextPass(Intersection intersection) throws IOException {
         int set = passes.next(best.least());
+        List<ShardWord> wanted =
+                words.stream().filter(word -> Passes.has(set, word.index())).toList();
+        boolean narrow = isWorthFilteringFirst(wanted);
         for (LeafReaderContext segment : shard.searcher().getLeafContexts()) {
-            if (Integer.bitCount(set) == 1) findOne(Integer.numberOfTrailingZeros(set), segment);
-            else findTogether(set, segment, intersection);
+            if (wanted.size() == 1 && !narrow) findAlone(wanted.getFirst(), segment);
+            else findTogether(wanted, narrow, segment, intersection);
         }
     }
 
+    private boolean isWorthFilteringFirst(List<ShardWord> wanted) {
+        double docs = shard.searcher().getIndexReader().maxDoc();
+        double found = docs;
+        for (ShardWord word : wanted) found *= word.states().docFreq() / docs;
+        long filtered = shard.sieve().scanLength();
+        return filtered < docs / 2 && filtered < found * (wanted.size() == 1 ? 0.5 : POSTINGS_A_SCORE);
+    }
+
     /** A document that has more words is offered with too low a score here, and with its own by another pass. */
-    private void findOne(int word, LeafReaderContext segment) throws IOException {
-        TermsEnum term = seek(word, segment);
+    private void findAlone(ShardWord word, LeafReaderContext segment) throws IOException {
+        TermsEnum term = word.in(segment);
         if (term == null) return;
         int base = shard.firstDoc() + segment.docBase;
-        Scorer scorer = new TermScorer(term.impacts(PostingsEnum.FREQS), scoring[word], norms(word, segment), true);
+        Scorer scorer = new TermScorer(term.impacts(PostingsEnum.FREQS), word.scoring(), word.norms(segment), true);
         Sieve.Cursor sieve = shard.sieve().open(segment);
-        DocAndFloatFeatureBuffer batch = new DocAndFloatFeatureBuffer();
+        DocAndFloatFeatureBuffer batch = best.batch;
         scorer.setMinCompetitiveScore(best.leastFrom(base));
         DocIdSetIterator docs = scorer.iterator();
         for (docs.nextDoc(); docs.docID() != DocIdSetIterator.NO_MORE_DOCS; ) {
@@ -95,53 +90,28 @@ final class ScoreSearch {
         }
     }
 
-    private void findTogether(int set, LeafReaderContext segment, Intersection intersection) throws IOException {
+    private void findTogether(
+            List<ShardWord> wanted, boolean narrow, LeafReaderContext segment, Intersection intersection)
+            throws IOException {
         List<DocIdSetIterator> postings = new ArrayList<>();
-        for (int word = 0; word < most.length; word++) {
-            if (!Passes.has(set, word)) continue;
-            TermsEnum term = seek(word, segment);
+        for (ShardWord word : wanted) {
+            TermsEnum term = word.in(segment);
             if (term == null) return;
             postings.add(term.postings(null, PostingsEnum.NONE));
         }
+        if (narrow) postings.add(shard.sieve().narrowestIn(segment));
         int base = shard.firstDoc() + segment.docBase;
         Sieve.Cursor sieve = shard.sieve().open(segment);
-        @Nullable Scorer[] scorers = new Scorer[most.length];
-        float[] scores = new float[most.length];
+        Heat.Finisher finisher = (doc, score) -> offer(score, doc, base, sieve);
+        Heat next = heat = heat != null ? heat : new Heat(best, formula, words);
         intersection.forEach(postings, segment.reader().maxDoc(), best.pulse, doc -> {
-            // Each word's true score replaces its bound, until the document is scored or is out of the running.
-            System.arraycopy(most, 0, scores, 0, scores.length);
-            for (int word = 0; word < scores.length; word++) {
-                if (word > 0 && formula.score(scores) * Passes.SLACK < best.least()) return;
-                Scorer scorer = scorers[word];
-                if (scorer == null) scorer = scorers[word] = scorer(word, segment);
-                scores[word] = Intersection.has(scorer.iterator(), doc) ? scorer.score() : Formula.ABSENT;
-            }
-            offer(formula.score(scores), doc, base, sieve);
+            if (next.add(doc)) next.run(segment, finisher);
         });
+        next.run(segment, finisher);
+        next.leaveSegment();
     }
 
     private void offer(float score, int doc, int base, Sieve.Cursor sieve) throws IOException {
         if (score >= best.leastFrom(base + doc) && sieve.passes(doc)) best.offer(score, base + doc);
-    }
-
-    private Scorer scorer(int word, LeafReaderContext segment) throws IOException {
-        TermsEnum term = seek(word, segment);
-        return term == null
-                ? new ConstantScoreScorer(0, ScoreMode.COMPLETE, DocIdSetIterator.empty())
-                : new TermScorer(term.postings(null, PostingsEnum.FREQS), scoring[word], norms(word, segment));
-    }
-
-    private @Nullable NumericDocValues norms(int word, LeafReaderContext segment) throws IOException {
-        return segment.reader().getNormValues(formula.words().get(word).term().field());
-    }
-
-    private @Nullable TermsEnum seek(int word, LeafReaderContext segment) throws IOException {
-        IOSupplier<TermState> found = states[word].get(segment);
-        TermState state = found == null ? null : found.get();
-        if (state == null) return null;
-        Term term = formula.words().get(word).term();
-        TermsEnum terms = segment.reader().terms(term.field()).iterator();
-        terms.seekExact(term.bytes(), state);
-        return terms;
     }
 }

@@ -36,20 +36,32 @@ public final class Sieve {
     /** Lucene opens the terms of a set up to this size one by one. For a larger one it lists all their documents first. */
     private static final int MAX_TERMS_OF_A_SET = 16;
 
-    private record Clause(Weight weight, boolean wanted) {}
+    /** @param share of the shard's documents that a scan led by it would step through. A poor guess only costs time */
+    private record Clause(Weight weight, boolean wanted, double share) {}
 
-    private final IndexSearcher shard;
-    private final List<Query> required;
+    private final int docs;
+
+    /** The narrowest first. */
     private final List<Clause> clauses = new ArrayList<>();
 
     private Sieve(IndexSearcher shard, List<Query> required, List<Query> excluded) throws IOException {
-        this.shard = shard;
-        this.required = required;
-        // A term is likely to reject the most.
-        for (Query query : required.stream()
-                .sorted(Comparator.comparing(query -> !(query instanceof TermQuery)))
-                .toList()) clauses.add(new Clause(checker(query, shard), true));
-        for (Query query : excluded) clauses.add(new Clause(checker(query, shard), false));
+        this.docs = shard.getIndexReader().maxDoc();
+        LeafReaderContext largest = shard.getLeafContexts().stream()
+                .max(Comparator.comparingInt(segment -> segment.reader().maxDoc()))
+                .orElse(null);
+        for (Query query : required) {
+            if (query instanceof MatchAllDocsQuery) continue;
+            Weight weight = checker(query, shard);
+            boolean unknown = query instanceof IndexOrDocValuesQuery;
+            clauses.add(new Clause(weight, true, largest == null || unknown ? 1 : shareIn(largest, weight)));
+        }
+        for (Query query : excluded) clauses.add(new Clause(checker(query, shard), false, 1));
+        clauses.sort(Comparator.comparingDouble(Clause::share));
+    }
+
+    private static double shareIn(LeafReaderContext segment, Weight weight) throws IOException {
+        ScorerSupplier matches = weight.scorerSupplier(segment);
+        return matches == null ? 0 : Math.min(1, (double) matches.cost() / segment.reader().maxDoc());
     }
 
     /** Null if a clause costs as much to open for one document as for all, since each pass over a segment opens it anew. */
@@ -83,19 +95,14 @@ public final class Sieve {
         };
     }
 
-    /** About how many documents a scan would step through, judged by the largest segment. A poor guess only costs time. */
-    long scanLength() throws IOException {
-        LeafReaderContext largest = shard.getLeafContexts().stream()
-                .max(Comparator.comparingInt(segment -> segment.reader().maxDoc()))
-                .orElse(null);
-        if (largest == null) return 0;
-        long fewest = largest.reader().maxDoc();
-        for (Query query : required) {
-            if (query instanceof IndexOrDocValuesQuery || query instanceof MatchAllDocsQuery) continue;
-            ScorerSupplier matches = checker(query, shard).scorerSupplier(largest);
-            fewest = Math.min(fewest, matches == null ? 0 : matches.cost());
-        }
-        return fewest * shard.getIndexReader().maxDoc() / largest.reader().maxDoc();
+    /** About how many documents a scan would step through. */
+    long scanLength() {
+        return clauses.isEmpty() ? docs : (long) (docs * clauses.getFirst().share);
+    }
+
+    /** At least the documents that pass the narrowest clause, of which there must be one. */
+    DocIdSetIterator narrowestIn(LeafReaderContext segment) throws IOException {
+        return open(segment).open(0);
     }
 
     Cursor open(LeafReaderContext segment) {
