@@ -85,7 +85,7 @@ final class ThinIndex {
                 .sorted()
                 .toArray();
         IndexWriterConfig config = new IndexWriterConfig(Analyzers.KEYWORD)
-                .setCodec(SluiceCodec.INSTANCE)
+                .setCodec(new SluiceCodec())
                 .setIndexSort(MetadataFields.ORDER)
                 .setMergePolicy(NoMergePolicy.INSTANCE)
                 .setRAMBufferSizeMB(1_900);

@@ -93,7 +93,7 @@ public final class ShardWriter implements Closeable {
                 .setOpenMode(IndexWriterConfig.OpenMode.APPEND)
                 .setIndexDeletionPolicy(Promotion.KEEP_NO_COMMIT)
                 .setCommitOnClose(false)
-                .setCodec(SluiceCodec.INSTANCE)
+                .setCodec(new SluiceCodec(this::docsInShard))
                 .setIndexSort(MetadataFields.ORDER)
                 .setUseCompoundFile(true)
                 .setRAMBufferSizeMB(RAM_BUFFER_MB)
@@ -103,6 +103,11 @@ public final class ShardWriter implements Closeable {
         // Or a write that comes during a flush could be handed that flush.
         config.setCheckPendingFlushUpdate(false);
         return config.setMergedSegmentWarmer(merges);
+    }
+
+    /** Only flushes and merges ask, and none runs before the writer is open. */
+    private long docsInShard() {
+        return writer.getPendingNumDocs();
     }
 
     private static List<SegmentReader> segmentsOf(DirectoryReader reader) {

@@ -48,7 +48,8 @@ public final class BestValues {
             scanned += shard.sieve().scanLength();
         }
         long checks = FREE_CHECKS + scanned / SCANNED_DOCS_A_CHECK;
-        // Later segments displace the hits of earlier ones, so finding one takes a few times the distance between matches.
+        // Later segments displace the hits of earlier ones, so finding one takes a few times the distance between
+        // matches.
         if (3.0 * wanted * docs / Math.max(1, scanned) > checks) return null;
         BestValues best = new BestValues(order, wanted, checks, pulse);
         boolean someLackIt = false;

@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
-import org.apache.lucene.search.BooleanClause.Occur;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,34 +50,30 @@ record Formula(List<Word> words, Node root) {
     }
 
     private static @Nullable Node parse(Query query, float boost, List<Word> words) {
-        switch (query) {
-            case TermQuery term
-            when term.getClass() == TermQuery.class
-                    && term.getTermStates() == null
-                    && words.size() < MAX_WORDS
-                    && Float.isFinite(boost) -> {
-                int index = words.size();
-                words.add(new Word(term.getTerm(), boost));
-                return scores -> scores[index];
-            }
-            case BoostQuery boosted -> {
-                return parse(boosted.getQuery(), boosted.getBoost() * boost, words);
-            }
+        return switch (query) {
+            case TermQuery term -> parseWord(term, boost, words);
+            case BoostQuery boosted -> parse(boosted.getQuery(), boosted.getBoost() * boost, words);
             case DisjunctionMaxQuery best -> {
                 Node[] parts = parseAll(List.copyOf(best.getDisjuncts()), boost, words);
-                return parts == null ? null : scores -> best(parts, best.getTieBreakerMultiplier(), scores);
+                yield parts == null ? null : scores -> best(parts, best.getTieBreakerMultiplier(), scores);
             }
             case BooleanQuery bool -> {
                 int least = leastMatching(bool);
-                if (least < 0) return null;
                 Node[] parts = parseAll(
                         bool.clauses().stream().map(BooleanClause::query).toList(), boost, words);
-                return parts == null ? null : scores -> sum(parts, least, scores);
+                yield parts == null || least < 0 ? null : scores -> sum(parts, least, scores);
             }
-            default -> {
-                return null;
-            }
-        }
+            default -> null;
+        };
+    }
+
+    /** A term that brings its own statistics, as a fuzzy query's do, is left to Lucene. */
+    private static @Nullable Node parseWord(TermQuery term, float boost, List<Word> words) {
+        int index = words.size();
+        boolean plain = term.getClass() == TermQuery.class && term.getTermStates() == null;
+        if (!plain || index == MAX_WORDS || !Float.isFinite(boost)) return null;
+        words.add(new Word(term.getTerm(), boost));
+        return scores -> scores[index];
     }
 
     /** Negative for a mix of kinds of clause, whose sum Lucene rounds in more than one way. */

@@ -81,9 +81,10 @@ final class Heat {
         float[] own = scores[place];
         int kept = 0;
         for (int i = 0; i < size; i++) {
-            float score = own[lanes[i]] = list != null && Intersection.has(list, docs[i])
+            float score = list != null && Intersection.has(list, docs[i])
                     ? word.scoring().score(list.freq(), norms[i])
                     : Formula.ABSENT;
+            own[lanes[i]] = score;
             docs[kept] = docs[i];
             lanes[kept] = lanes[i];
             sums[kept] = sums[i] + Math.max(0, score);
@@ -96,6 +97,7 @@ final class Heat {
         TermsEnum term = words.get(place).in(segment);
         if (term == null) return null;
         lengths[place] = words.get(place).norms(segment);
-        return postings[place] = term.postings(null, PostingsEnum.FREQS);
+        postings[place] = term.postings(null, PostingsEnum.FREQS);
+        return postings[place];
     }
 }

@@ -30,9 +30,8 @@ final class Intersection {
                 .sorted(Comparator.comparingLong(DocIdSetIterator::cost))
                 .toArray(DocIdSetIterator[]::new);
         int read = 1;
-        for (double left = lists[0].cost();
-                read < lists.length && lists[read].cost() < left * POSTINGS_A_PROBE;
-                read++) left *= (double) lists[read].cost() / maxDoc;
+        for (double left = lists[0].cost(); read < lists.length && lists[read].cost() < left * POSTINGS_A_PROBE; read++)
+            left *= (double) lists[read].cost() / maxDoc;
         DocIdSetIterator lead = lists[0];
         for (int from = lead.nextDoc(); from != DocIdSetIterator.NO_MORE_DOCS; from = lead.docID()) {
             pulse.run();

@@ -103,7 +103,8 @@ final class ScoreSearch {
         int base = shard.firstDoc() + segment.docBase;
         Sieve.Cursor sieve = shard.sieve().open(segment);
         Heat.Finisher finisher = (doc, score) -> offer(score, doc, base, sieve);
-        Heat next = heat = heat != null ? heat : new Heat(best, formula, words);
+        if (heat == null) heat = new Heat(best, formula, words);
+        Heat next = heat;
         intersection.forEach(postings, segment.reader().maxDoc(), best.pulse, doc -> {
             if (next.add(doc)) next.run(segment, finisher);
         });

@@ -1,7 +1,7 @@
 package io.sluice.search.best;
-import io.sluice.index.reader.Position;
-import io.sluice.index.reader.LiveSegment;
 
+import io.sluice.index.reader.LiveSegment;
+import io.sluice.index.reader.Position;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,7 +28,6 @@ import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
-import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** What a hit must satisfy in one shard, for asking about a few scattered documents. */
@@ -61,7 +60,9 @@ public final class Sieve {
 
     private static double shareIn(LeafReaderContext segment, Weight weight) throws IOException {
         ScorerSupplier matches = weight.scorerSupplier(segment);
-        return matches == null ? 0 : Math.min(1, (double) matches.cost() / segment.reader().maxDoc());
+        return matches == null
+                ? 0
+                : Math.min(1, (double) matches.cost() / segment.reader().maxDoc());
     }
 
     /** Null if a clause costs as much to open for one document as for all, since each pass over a segment opens it anew. */
@@ -130,7 +131,10 @@ public final class Sieve {
 
         private boolean matches(int clause, int doc) throws IOException {
             DocIdSetIterator docs = matches[clause];
-            if (docs == null) docs = matches[clause] = open(clause);
+            if (docs == null) {
+                docs = open(clause);
+                matches[clause] = docs;
+            }
             if ((docs.docID() < doc ? docs.advance(doc) : docs.docID()) != doc) return false;
             TwoPhaseIterator confirmation = confirmations[clause];
             return confirmation == null || confirmation.matches();
@@ -140,7 +144,8 @@ public final class Sieve {
             ScorerSupplier supplier = clauses.get(clause).weight.scorerSupplier(segment);
             if (supplier == null) return DocIdSetIterator.empty();
             Scorer scorer = supplier.get(1);
-            TwoPhaseIterator confirmation = confirmations[clause] = scorer.twoPhaseIterator();
+            TwoPhaseIterator confirmation = scorer.twoPhaseIterator();
+            confirmations[clause] = confirmation;
             return confirmation == null ? scorer.iterator() : confirmation.approximation();
         }
     }

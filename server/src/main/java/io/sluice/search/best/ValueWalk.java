@@ -1,8 +1,8 @@
 package io.sluice.search.best;
 
 import io.sluice.index.amendment.AmendedValues;
-import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.amendment.OrderedValues;
+import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;

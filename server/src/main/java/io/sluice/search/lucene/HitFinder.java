@@ -86,7 +86,8 @@ final class HitFinder {
                     : counted(countLimit, hits(best));
         // A collector that has counted enough prepares to skip, which is wasted on matches that are already listed.
         TopDocs top = top(collector(group.isShortlisted(plan.hitQuery) ? Integer.MAX_VALUE : Math.max(0, countLimit)));
-        return matches(top.totalHits.value(), top.totalHits.relation() != TotalHits.Relation.EQUAL_TO, hits(top.scoreDocs));
+        return matches(
+                top.totalHits.value(), top.totalHits.relation() != TotalHits.Relation.EQUAL_TO, hits(top.scoreDocs));
     }
 
     private Matches counted(int countLimit, List<Hit> hits) throws IOException {

@@ -1,7 +1,7 @@
 package io.sluice.search.lucene;
-import io.sluice.search.best.Sieve;
 
 import io.sluice.search.aggregation.SegmentColumns;
+import io.sluice.search.best.Sieve;
 import io.sluice.search.lucene.Conjunction.Lead;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,11 +10,9 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.Collector;
-import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;

@@ -29,7 +29,7 @@ final class HeapNormsPostingsTest {
         try (Directory directory = new ByteBuffersDirectory()) {
             try (IndexWriter writer = new IndexWriter(
                     directory,
-                    new IndexWriterConfig().setCodec(SluiceCodec.INSTANCE).setMaxBufferedDocs(3_000))) {
+                    new IndexWriterConfig().setCodec(new SluiceCodec()).setMaxBufferedDocs(3_000))) {
                 for (int i = 0; i < 10_000; i++) {
                     writer.addDocument(Stream.of("short", "long")
                             .filter(_ -> random.nextInt(4) > 0)

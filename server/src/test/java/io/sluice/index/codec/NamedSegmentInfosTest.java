@@ -29,7 +29,7 @@ final class NamedSegmentInfosTest {
     }
 
     private static SegmentInfo writeAndRead(String codecName) throws IOException {
-        Codec codec = new FilterCodec(codecName, SluiceCodec.INSTANCE) {};
+        Codec codec = new FilterCodec(codecName, new SluiceCodec()) {};
         try (Directory directory = new ByteBuffersDirectory()) {
             try (IndexWriter writer = new IndexWriter(directory, new IndexWriterConfig().setCodec(codec))) {
                 writer.addDocument(new Document());

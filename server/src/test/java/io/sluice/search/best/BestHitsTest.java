@@ -23,6 +23,7 @@ import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.MultiBits;
 import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
@@ -39,7 +40,6 @@ import org.apache.lucene.search.SortedNumericSortField;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TopFieldCollectorManager;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
-import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -166,7 +166,8 @@ class BestHitsTest {
 
     private static Query words(int depth) {
         Query query = switch (RANDOM.nextInt(depth == 0 ? 1 : 5)) {
-            case 0 -> new TermQuery(new Term(pick("title", "title", "body"), RANDOM.nextInt(30) == 0 ? "none" : word()));
+            case 0 ->
+                new TermQuery(new Term(pick("title", "title", "body"), RANDOM.nextInt(30) == 0 ? "none" : word()));
             case 1, 2 -> new DisjunctionMaxQuery(parts(depth), pick(0f, 0f, 0.3f, 1f));
             default -> {
                 Occur occur = pick(Occur.SHOULD, Occur.SHOULD, Occur.MUST);
@@ -189,7 +190,8 @@ class BestHitsTest {
         long to = from + pick(0, 20, 2_000, 90_000);
         String field = numberField();
         return new IndexOrDocValuesQuery(
-                LongPoint.newRangeQuery(field, from, to), SortedNumericDocValuesField.newSlowRangeQuery(field, from, to));
+                LongPoint.newRangeQuery(field, from, to),
+                SortedNumericDocValuesField.newSlowRangeQuery(field, from, to));
     }
 
     private static SortField sortField() {

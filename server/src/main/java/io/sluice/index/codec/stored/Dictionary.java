@@ -35,9 +35,8 @@ final class Dictionary implements AutoCloseable {
     }
 
     private synchronized ZstdDictDecompress prepare() {
-        ZstdDictDecompress known = prepared;
-        if (known == null) prepared = known = new ZstdDictDecompress(bytes);
-        return known;
+        if (prepared == null) prepared = new ZstdDictDecompress(bytes);
+        return prepared;
     }
 
     @Override

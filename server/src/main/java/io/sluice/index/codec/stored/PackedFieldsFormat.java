@@ -31,8 +31,8 @@ public final class PackedFieldsFormat extends StoredFieldsFormat {
     }
 
     @Override
-    public StoredFieldsReader fieldsReader(Directory directory, SegmentInfo segment, FieldInfos fields, IOContext context)
-            throws IOException {
+    public StoredFieldsReader fieldsReader(
+            Directory directory, SegmentInfo segment, FieldInfos fields, IOContext context) throws IOException {
         return PackedFieldsReader.open(directory, segment, fields, context);
     }
 

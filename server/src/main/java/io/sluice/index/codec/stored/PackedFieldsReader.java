@@ -1,6 +1,4 @@
 package io.sluice.index.codec.stored;
-import org.apache.lucene.util.packed.DirectWriter;
-import org.apache.lucene.util.packed.DirectReader;
 
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
@@ -17,7 +15,8 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.IOUtils;
 import org.apache.lucene.util.LongValues;
-import org.apache.lucene.util.packed.DirectMonotonicReader;
+import org.apache.lucene.util.packed.DirectReader;
+import org.apache.lucene.util.packed.DirectWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one segment's stored fields. Each thread has a clone of its own. */

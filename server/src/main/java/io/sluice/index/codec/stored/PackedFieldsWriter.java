@@ -1,5 +1,4 @@
 package io.sluice.index.codec.stored;
-import org.apache.lucene.util.packed.DirectWriter;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,13 +8,11 @@ import org.apache.lucene.codecs.StoredFieldsWriter;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.StoredFieldDataInput;
-import org.apache.lucene.store.ByteBuffersDataOutput;
-import org.apache.lucene.store.ByteBuffersIndexOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
-import org.apache.lucene.util.packed.DirectMonotonicWriter;
+import org.apache.lucene.util.packed.DirectWriter;
 import org.apache.lucene.util.packed.PackedInts;
 import org.apache.lucene.util.packed.PackedLongValues;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +85,8 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
     }
 
     private Packer release(@Nullable Dictionary dictionary) throws IOException {
-        Packer chosen = packer = new Packer(dictionary, policy.leastBytes());
+        Packer chosen = new Packer(dictionary, policy.leastBytes());
+        packer = chosen;
         for (List<Field> fields : held) write(fields, chosen);
         held.clear();
         heldBytes = 0;

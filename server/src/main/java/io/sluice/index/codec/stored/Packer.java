@@ -41,7 +41,9 @@ final class Packer implements AutoCloseable {
     }
 
     private boolean isOwn(@Nullable Dictionary other) {
-        return dictionary != null && other != null && equal.computeIfAbsent(other, _ -> Arrays.equals(dictionary.bytes, other.bytes));
+        return dictionary != null
+                && other != null
+                && equal.computeIfAbsent(other, _ -> Arrays.equals(dictionary.bytes, other.bytes));
     }
 
     private ZstdCompressCtx open() {

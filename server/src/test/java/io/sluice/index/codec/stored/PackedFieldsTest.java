@@ -1,0 +1,143 @@
+package io.sluice.index.codec.stored;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.index.codec.SluiceCodec;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.StoredField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.CheckIndex;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.MultiBits;
+import org.apache.lucene.index.StoredFields;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
+
+class PackedFieldsTest {
+    private static final long SMALL = 10;
+    private static final long LARGE = 1_000_000;
+
+    private final Random random = new Random(1);
+    private final Directory directory = new ByteBuffersDirectory();
+    private final Map<String, byte[]> written = new HashMap<>();
+    private int nextId;
+
+    @Test
+    void aSmallShardStaysPlainAndALargeOneShrinksWhenItMerges() throws IOException {
+        write(SMALL, 4_000, this::listing, false);
+        long plain = storedBytes();
+        assertThat(plain).isGreaterThan(sourceBytes());
+
+        write(LARGE, 1, this::listing, true);
+
+        assertThat(storedBytes()).isLessThan(plain / 2);
+        assertAllRead();
+    }
+
+    /** Each writer trains its own dictionary, as a new primary does. */
+    @Test
+    void segmentsOfEveryFormMergeIntoOne() throws IOException {
+        write(LARGE, 4_000, this::listing, false);
+        write(LARGE, 20, this::listing, false);
+        write(SMALL, 20, this::listing, false);
+        write(LARGE, 4_000, this::listing, false);
+        assertAllRead();
+        write(LARGE, 300, this::anything, true);
+        assertAllRead();
+        write(SMALL, 5, this::anything, true);
+        assertAllRead();
+    }
+
+    @Test
+    void valuesThatTeachNothingAreKept() throws IOException {
+        write(LARGE, 2, () -> noise(3 << 20), true);
+        write(LARGE, 3_000, () -> noise(1_000), true);
+        write(LARGE, 3_000, () -> new byte[1_000], false);
+        write(LARGE, 30_000, () -> new byte[0], false);
+        assertAllRead();
+    }
+
+    private void write(long shardDocs, int docs, Supplier<byte[]> source, boolean merged) throws IOException {
+        IndexWriterConfig config = new IndexWriterConfig()
+                .setCodec(new SluiceCodec(() -> shardDocs))
+                .setIndexSort(new Sort(new SortField("order", SortField.Type.INT)))
+                .setUseCompoundFile(false);
+        config.getMergePolicy().setNoCFSRatio(0);
+        try (IndexWriter writer = new IndexWriter(directory, config)) {
+            for (int i = 0; i < docs; i++) {
+                String id = Integer.toString(i % 10 == 9 ? random.nextInt(nextId) : nextId++);
+                written.put(id, source.get());
+                writer.updateDocument(
+                        new Term("id", id),
+                        List.of(
+                                new StringField("id", new BytesRef(id), Field.Store.YES),
+                                new StoredField("source", written.get(id)),
+                                new NumericDocValuesField("order", random.nextInt(100))));
+            }
+            if (merged) writer.forceMerge(1);
+        }
+    }
+
+    private void assertAllRead() throws IOException {
+        try (DirectoryReader reader = DirectoryReader.open(directory)) {
+            assertThat(reader.numDocs()).isEqualTo(written.size());
+            StoredFields fields = reader.storedFields();
+            Bits live = MultiBits.getLiveDocs(reader);
+            for (int doc = 0; doc < reader.maxDoc(); doc++) {
+                if (live != null && !live.get(doc)) continue;
+                Document read = fields.document(doc);
+                assertThat(read.getBinaryValue("source"))
+                        .isEqualTo(new BytesRef(
+                                written.get(read.getBinaryValue("id").utf8ToString())));
+            }
+        }
+        try (CheckIndex check = new CheckIndex(directory)) {
+            assertThat(check.checkIndex().clean).isTrue();
+        }
+    }
+
+    private long storedBytes() throws IOException {
+        long bytes = 0;
+        for (String file : directory.listAll()) bytes += file.endsWith(".fdt") ? directory.fileLength(file) : 0;
+        return bytes;
+    }
+
+    private long sourceBytes() {
+        return written.values().stream().mapToLong(source -> source.length).sum();
+    }
+
+    private byte[] listing() {
+        return random.ints(120, 0, 500)
+                .mapToObj(word -> "word" + word)
+                .collect(Collectors.joining(" ", "{\"description\":\"", "\"}"))
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
+    private byte[] anything() {
+        return random.nextBoolean() ? noise(random.nextInt(1 << random.nextInt(16))) : listing();
+    }
+
+    private byte[] noise(int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}
