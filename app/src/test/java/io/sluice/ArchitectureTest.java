@@ -1,5 +1,6 @@
 package io.sluice;
 
+import io.sluice.http.VertxInternals;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.Map.entry;
@@ -87,6 +88,12 @@ final class ArchitectureTest {
                     .dependOnClassesThat()
                     .resideInAPackage(top)
                     .check(CLASSES);
+    }
+
+    @Test
+    void oneClassKnowsTheInternalsOfVertx() {
+        noClasses().that().doNotBelongToAnyOf(VertxInternals.class).should().dependOnClassesThat()
+                .resideInAnyPackage("io.vertx..impl..", "io.vertx..internal..").check(CLASSES);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.http.VertxInternals;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.vertx.core.http.HttpConnection;
@@ -21,13 +22,13 @@ final class Lingering extends ChannelInboundHandlerAdapter {
     }
 
     static void addTo(HttpConnection connection, Duration linger) {
-        ChannelHandlerContext vertx = ((HttpServerConnection) connection).channelHandlerContext();
+        ChannelHandlerContext vertx = VertxInternals.handlerOf(connection);
         if (!vertx.isRemoved()) vertx.pipeline().addBefore(vertx.name(), null, new Lingering(linger));
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ShutdownEvent) {
+        if (VertxInternals.isShutdown(event)) {
             Runnable passOn = () -> context.fireUserEventTriggered(event);
             var _ = context.executor().schedule(passOn, linger.toMillis(), TimeUnit.MILLISECONDS);
         } else {

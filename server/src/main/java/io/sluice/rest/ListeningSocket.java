@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.http.VertxInternals;
 import io.netty.channel.Channel;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.impl.HttpServerConnection;
@@ -13,8 +14,7 @@ final class ListeningSocket {
     private volatile @Nullable Channel socket;
 
     void learnFrom(HttpConnection connection) {
-        socket = ((HttpServerConnection) connection)
-                .channelHandlerContext()
+        socket = VertxInternals.handlerOf(connection)
                 .channel()
                 .parent();
     }

@@ -1,5 +1,6 @@
 package io.sluice.transport.tcp;
 
+import io.sluice.http.VertxInternals;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -70,7 +71,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
         InetSocketAddress bind = new InetSocketAddress(bindHost, port);
         if (bind.isUnresolved()) throw new IllegalArgumentException("cannot listen on unknown host [" + bindHost + "]");
         SSLContext tls = security == null ? null : mutualTls(vertx, security);
-        EventLoopGroup sharedLoops = ((VertxInternal) vertx).nettyEventLoopGroup();
+        EventLoopGroup sharedLoops = VertxInternals.eventLoops(vertx);
         this.lanes = Stream.of(Lane.values())
                 .map(lane -> new Wiring(
                         localNode,

@@ -1,5 +1,6 @@
 package io.sluice.teststore.protocol;
 
+import io.sluice.http.VertxInternals;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.sluice.binary.BulkInputStream;
@@ -114,7 +115,7 @@ public final class Exchange {
                 pacer.pass(size);
                 sent += size;
                 onBytesSent.accept(size);
-                Buffer bytes = BufferInternal.buffer(chunk.writerIndex(size));
+                Buffer bytes = VertxInternals.wrap(chunk.writerIndex(size));
                 await(sent == reply.length() ? response.end(bytes) : response.write(bytes));
             } finally {
                 chunk.release();
