@@ -29,7 +29,7 @@ public final class Authenticator implements AutoCloseable {
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(16),
             Thread.ofPlatform().name("password-check").daemon().factory());
-    private final AsyncLoadingCache<String, Optional<Role>> verdicts;
+    private final AsyncLoadingCache<String, Optional<User>> verdicts;
 
     public Authenticator(Users users) {
         verdicts = Caffeine.newBuilder()
@@ -37,8 +37,8 @@ public final class Authenticator implements AutoCloseable {
                 .buildAsync((header, _) -> CompletableFuture.supplyAsync(() -> verify(users, header), hasher));
     }
 
-    /** Completes with the caller's role, or fails with a 401 or a 429. It does not block. */
-    public CompletableFuture<Role> roleOf(@Nullable String header) {
+    /** Completes with the caller, or fails with a 401 or a 429. It does not block. */
+    public CompletableFuture<User> userOf(@Nullable String header) {
         if (header == null
                 || header.length() > MAX_HEADER_LENGTH
                 || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
@@ -47,14 +47,14 @@ public final class Authenticator implements AutoCloseable {
         }
         try {
             return verdicts.get(header)
-                    .thenApply(role -> role.orElseThrow(() -> unauthorized("wrong user name or password")));
+                    .thenApply(user -> user.orElseThrow(() -> unauthorized("wrong user name or password")));
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("too many new passwords are waiting to be checked"));
         }
     }
 
-    private static Optional<Role> verify(Users users, String header) {
+    private static Optional<User> verify(Users users, String header) {
         byte[] decoded;
         try {
             decoded =
@@ -63,7 +63,7 @@ public final class Authenticator implements AutoCloseable {
             return Optional.empty();
         }
         String[] parts = new String(decoded, StandardCharsets.UTF_8).split(":", 2);
-        return parts.length == 2 ? users.verify(parts[0], parts[1]) : Optional.empty();
+        return parts.length == 2 ? users.verify(parts[0], parts[1]).map(role -> new User(parts[0], role)) : Optional.empty();
     }
 
     private static SluiceException unauthorized(String reason) {

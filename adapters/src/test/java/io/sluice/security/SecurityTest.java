@@ -69,9 +69,9 @@ class SecurityTest {
     void aPasswordGivesItsOwnUsersRoleAndNothingElseGivesAny() throws IOException {
         SecurityFiles.putUser(security, "feed", Role.WRITE);
         try (Authenticator authenticator = new Authenticator(security.users())) {
-            assertThat(authenticator.roleOf(security.authorization("feed")).join())
+            assertThat(authenticator.userOf(security.authorization("feed")).join().role())
                     .isEqualTo(Role.WRITE);
-            assertThat(authenticator.roleOf(security.authorization("read")).join())
+            assertThat(authenticator.userOf(security.authorization("read")).join().role())
                     .isEqualTo(Role.READ);
             for (String header : Arrays.asList(
                     null,
@@ -80,7 +80,7 @@ class SecurityTest {
                     basic("admin"),
                     basic("nobody:"),
                     basic("admin:" + security.password("read")))) {
-                assertThat(statusOf(authenticator.roleOf(header))).as(header).isEqualTo(401);
+                assertThat(statusOf(authenticator.userOf(header))).as(header).isEqualTo(401);
             }
         }
     }
@@ -88,11 +88,11 @@ class SecurityTest {
     @Test
     void aFloodOfWrongPasswordsIsRefusedWhileKnownUsersGoOn() {
         try (Authenticator authenticator = new Authenticator(security.users())) {
-            authenticator.roleOf(security.authorization("read")).join();
-            List<CompletableFuture<Role>> flood = IntStream.range(0, 200)
-                    .mapToObj(i -> authenticator.roleOf(basic("admin:" + i)))
+            authenticator.userOf(security.authorization("read")).join();
+            List<CompletableFuture<User>> flood = IntStream.range(0, 200)
+                    .mapToObj(i -> authenticator.userOf(basic("admin:" + i)))
                     .toList();
-            assertThat(authenticator.roleOf(security.authorization("read"))).isCompletedWithValue(Role.READ);
+            assertThat(authenticator.userOf(security.authorization("read"))).isCompletedWithValue(new User("read", Role.READ));
             assertThat(flood.stream().filter(CompletableFuture::isDone).map(SecurityTest::statusOf))
                     .contains(429)
                     .doesNotContain(200);
@@ -122,7 +122,7 @@ class SecurityTest {
         return "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(StandardCharsets.UTF_8));
     }
 
-    private static int statusOf(CompletableFuture<Role> verdict) {
+    private static int statusOf(CompletableFuture<User> verdict) {
         return verdict.handle(
                         (_, failure) -> failure == null ? 200 : ((SluiceException) Failures.unwrap(failure)).status())
                 .join();

@@ -1,5 +1,7 @@
 package io.sluice.rest;
 
+import io.sluice.json.Json;
+import java.util.EnumMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -257,6 +259,32 @@ class OfficialClientsIT {
                     assertThat(answer.body()).contains(role.includes(needed) ? "[probe]" : "security_exception");
             }
         }
+    }
+
+    @Test
+    void aUserListsAndEndsOnlyTheirOwnScrollsAndPointsInTime() throws Exception {
+        Map<Role, String> scrolls = new EnumMap<>(Role.class);
+        for (Role user : List.of(Role.READ, Role.WRITE)) {
+            String first = call("GET", "/" + INDEX + "/_search?scroll=1m", user).body();
+            scrolls.put(user, "/_search/scroll/" + Json.MAPPER.readTree(first).path("_scroll_id").asText());
+            call("POST", "/" + INDEX + "/_search/point_in_time?keep_alive=1m", user);
+        }
+        assertThat(pointsInTime(Role.READ)).isOne();
+        assertThat(pointsInTime(Role.ADMIN)).isEqualTo(2);
+
+        assertThat(call("DELETE", "/_search/scroll/_all", Role.READ).body()).contains("\"num_freed\":1");
+        call("DELETE", "/_search/point_in_time/_all", Role.READ);
+        assertThat(call("GET", scrolls.get(Role.READ), Role.READ).statusCode()).isEqualTo(404);
+        assertThat(call("GET", scrolls.get(Role.WRITE), Role.WRITE).statusCode()).isEqualTo(200);
+        assertThat(pointsInTime(Role.READ)).isZero();
+        assertThat(pointsInTime(Role.WRITE)).isOne();
+
+        call("DELETE", "/_search/scroll/_all", Role.ADMIN);
+        assertThat(call("GET", scrolls.get(Role.WRITE), Role.WRITE).statusCode()).isEqualTo(404);
+    }
+
+    private static int pointsInTime(Role user) throws Exception {
+        return Json.MAPPER.readTree(call("GET", "/_search/point_in_time/_all", user).body()).path("pits").size();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.security.User;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
@@ -84,35 +85,35 @@ final class Exchange {
         http.response().closeHandler(_ -> onClientLeft());
         Authenticator authenticator = services.authenticator();
         if (authenticator == null) {
-            admit(Role.ADMIN);
+            admit(User.ANYONE);
             return;
         }
-        CompletableFuture<Role> role = authenticator.roleOf(http.getHeader(HttpHeaders.AUTHORIZATION));
-        if (role.state() == Future.State.SUCCESS) {
-            admit(role.join());
+        CompletableFuture<User> user = authenticator.userOf(http.getHeader(HttpHeaders.AUTHORIZATION));
+        if (user.state() == Future.State.SUCCESS) {
+            admit(user.join());
             return;
         }
         http.pause();
-        role.whenComplete((known, failure) -> context.runOnContext(_ -> {
+        user.whenComplete((known, failure) -> context.runOnContext(_ -> {
             if (failure == null) admit(known);
             else refuse(failure);
             http.resume();
         }));
     }
 
-    private void admit(Role role) {
+    private void admit(User user) {
         if (stage != Stage.READING) return;
         try {
-            RestRequest head = new RestRequest(http.method().name(), Uris.parameters(http.query()), NO_BODY, memory);
+            RestRequest head = new RestRequest(http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user);
             presentation = Presentation.of(head);
             Router.Found found = route(head.method());
             Route route = found.route();
             routeName = route.name();
-            if (!role.includes(route.role())) {
+            if (!user.role().includes(route.role())) {
                 throw new SluiceException(
                         403,
                         "security_exception",
-                        "[" + route.name() + "] needs the " + route.role() + " role, and this user has the " + role
+                        "[" + route.name() + "] needs the " + route.role() + " role, and this user has the " + user.role()
                                 + " role");
             }
             if (route.hasRoom() != null && !(backlog.admits() && route.hasRoom().getAsBoolean())) {
@@ -252,13 +253,13 @@ final class Exchange {
                     "request [" + head.method() + " " + http.path() + "] does not support having a body");
         }
         String source = head.param("source");
-        if (source == null) return new RestRequest(head.method(), head.params(), bytes, memory);
-        if (bytes.length > 0 || route.role() != Role.READ) {
+        if (source == null) return new RestRequest(head.method(), head.params(), bytes, memory, head.user());
+if (bytes.length > 0 || route.role() != Role.READ) {
             throw SluiceException.illegalArgument(
                     "parameter [source] is only for a request that reads and has no body");
         }
         RequestBody.checkType(head.required("source_content_type"));
-        return new RestRequest(head.method(), head.params(), source.getBytes(StandardCharsets.UTF_8), memory);
+        return new RestRequest(head.method(), head.params(), source.getBytes(StandardCharsets.UTF_8), memory, head.user());
     }
 
     /** Its connection is about to be closed, and a client can do more with an answer than with a reset. Any thread may call it. */

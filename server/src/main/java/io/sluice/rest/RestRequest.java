@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.security.User;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -22,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * @param body decompressed and without a byte order mark; empty if there is none
  * @param memory counts the body, and the body as a tree unless it holds documents. A handler adds whatever else it keeps.
  */
-public record RestRequest(String method, Map<String, String> params, byte[] body, MemoryClaim memory) {
+public record RestRequest(String method, Map<String, String> params, byte[] body, MemoryClaim memory, User user) {
     /** One that no client sent. */
     public RestRequest(String method, Map<String, String> params, byte[] body) {
-        this(method, params, body, MemoryClaim.uncounted());
+        this(method, params, body, MemoryClaim.uncounted(), User.ANYONE);
     }
 
     public boolean has(String name) {

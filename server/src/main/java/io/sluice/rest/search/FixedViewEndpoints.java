@@ -1,5 +1,6 @@
 package io.sluice.rest.search;
 
+import io.sluice.security.User;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -68,13 +69,13 @@ final class FixedViewEndpoints {
                 Route.named("delete_pit", Role.READ)
                         .on("DELETE", "/_search/point_in_time")
                         .body()
-                        .to(request -> closePointsInTime(ids(request, "pit_id"))),
+                        .to(request -> closePointsInTime(ids(request, "pit_id"), request.user())),
                 Route.named("delete_all_pits", Role.READ)
                         .on("DELETE", "/_search/point_in_time/_all")
-                        .to(_ -> closePointsInTime(List.of(ALL))),
+                        .to(request -> closePointsInTime(List.of(ALL), request.user())),
                 Route.named("get_all_pits", Role.READ)
                         .on("GET", "/_search/point_in_time/_all")
-                        .to(_ -> listPointsInTime()));
+                        .to(request -> listPointsInTime(request.user())));
     }
 
     CompletableFuture<RestResponse> openScroll(SearchParameters parameters) {
@@ -103,7 +104,7 @@ final class FixedViewEndpoints {
         long keepAliveMillis = SearchParameters.keepAliveMillis(
                 keepAliveName, parameters.request().required(keepAliveName));
         AnswerStyle style = parameters.style(body.request(), false);
-        return new RetriedSearch(searches, parameters, body, search -> views.open(kind, search, style, keepAliveMillis))
+        return new RetriedSearch(searches, parameters, body, search -> views.open(kind, parameters.request().user().name(), search, style, keepAliveMillis))
                 .respond(content, outdated -> views.close(FixedViews.idOf(outdated), kind));
     }
 
@@ -122,7 +123,7 @@ final class FixedViewEndpoints {
     }
 
     private CompletableFuture<RestResponse> clearScrolls(RestRequest request) {
-        return close(Kind.SCROLL, ids(request, "scroll_id")).thenApply(closed -> {
+        return close(Kind.SCROLL, ids(request, "scroll_id"), request.user()).thenApply(closed -> {
             int freed = Collections.frequency(closed.values(), true);
             return RestResponse.json(
                     freed == 0 ? 404 : 200, Json.object().put("succeeded", true).put("num_freed", freed));
@@ -138,8 +139,8 @@ final class FixedViewEndpoints {
         });
     }
 
-    private CompletableFuture<RestResponse> closePointsInTime(List<String> ids) {
-        return close(Kind.POINT_IN_TIME, ids).thenApply(closed -> {
+    private CompletableFuture<RestResponse> closePointsInTime(List<String> ids, User user) {
+        return close(Kind.POINT_IN_TIME, ids, user).thenApply(closed -> {
             ObjectNode answer = Json.object();
             ArrayNode pits = answer.putArray("pits");
             // As in OpenSearch, deleting one that is already gone succeeds.
@@ -149,8 +150,8 @@ final class FixedViewEndpoints {
         });
     }
 
-    private CompletableFuture<RestResponse> listPointsInTime() {
-        return views.list(Kind.POINT_IN_TIME).thenApply(open -> {
+    private CompletableFuture<RestResponse> listPointsInTime(User user) {
+        return all(Kind.POINT_IN_TIME, user).thenApply(open -> {
             ObjectNode answer = Json.object();
             ArrayNode pits = answer.putArray("pits");
             open.forEach(view -> pits.addObject()
@@ -171,10 +172,17 @@ final class FixedViewEndpoints {
         return ids;
     }
 
+    /** Those that the user opened, or everybody's for an admin. An id is all that it takes to use or close a view. */
+    private CompletableFuture<List<FixedViews.Description>> all(Kind kind, User user) {
+        return views.list(kind).thenApply(open -> open.stream()
+                .filter(view -> user.role() == Role.ADMIN || view.owner().equals(user.name()))
+                .toList());
+    }
+
     /** Completes with whether each was open. */
-    private CompletableFuture<Map<String, Boolean>> close(Kind kind, List<String> ids) {
+    private CompletableFuture<Map<String, Boolean>> close(Kind kind, List<String> ids, User user) {
         CompletableFuture<List<String>> named = ids.equals(List.of(ALL))
-                ? views.list(kind)
+                ? all(kind, user)
                         .thenApply(open ->
                                 open.stream().map(FixedViews.Description::id).toList())
                 : CompletableFuture.completedFuture(ids);

@@ -51,7 +51,7 @@ public final class FixedViews {
         POINT_IN_TIME
     }
 
-    public record Description(String id, long createdMillis, long keepAliveMillis) {}
+    public record Description(String id, String owner, long createdMillis, long keepAliveMillis) {}
 
     public record PinnedShards(List<ShardRef> shards, Task.Lease lease) {}
 
@@ -94,7 +94,7 @@ public final class FixedViews {
             out.list(
                     views,
                     (view, _) ->
-                            out.string(view.id()).number(view.createdMillis()).number(view.keepAliveMillis()));
+                            out.string(view.id()).string(view.owner()).number(view.createdMillis()).number(view.keepAliveMillis()));
         });
     }
 
@@ -126,7 +126,7 @@ public final class FixedViews {
     }
 
     /** Runs the search, and keeps the views that answered it. */
-    public CompletableFuture<Answer> open(Kind kind, Search search, AnswerStyle style, long keepAliveMillis) {
+    public CompletableFuture<Answer> open(Kind kind, String owner, Search search, AnswerStyle style, long keepAliveMillis) {
         if (opening.incrementAndGet() + open.size() > MAX_OPEN) {
             opening.decrementAndGet();
             throw SluiceException.rejected("this node has " + MAX_OPEN
@@ -135,7 +135,7 @@ public final class FixedViews {
         String id = ViewId.random(cluster.localNode()).toString();
         CompletableFuture<Answer> opened =
                 Cancellable.map(answers.to(search.under(lease(id, keepAliveMillis)), style), first -> {
-                    keep(id, new OpenView(id, kind, first, keepAliveMillis));
+                    keep(id, new OpenView(id, owner, kind, first, keepAliveMillis));
                     return kind == Kind.SCROLL
                             ? first.asScrollPage(id, first.gathered().total())
                             : first;
@@ -205,7 +205,7 @@ public final class FixedViews {
                     (earlier, reply) -> Stream.concat(
                                     earlier.stream(),
                                     new Decoder(reply)
-                                                    .list(in -> new Description(in.string(), in.number(), in.number()))
+                                                    .list(in -> new Description(in.string(), in.string(), in.number(), in.number()))
                                                     .stream())
                             .toList());
         }

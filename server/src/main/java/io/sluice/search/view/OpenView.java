@@ -27,6 +27,7 @@ final class OpenView {
     final List<ShardRef> shards;
 
     private final String id;
+private final String owner;
     private final Task task;
     private final Duration timeout;
     private final AnswerStyle style;
@@ -36,8 +37,9 @@ final class OpenView {
     private @Nullable Hit last;
     private boolean paging;
 
-    OpenView(String id, FixedViews.Kind kind, Answer first, long keepAliveMillis) {
+    OpenView(String id, String owner, FixedViews.Kind kind, Answer first, long keepAliveMillis) {
         this.id = id;
+this.owner = owner;
         this.kind = kind;
         this.shards =
                 first.gathered().sources().stream().map(Gathered.Source::pinned).toList();
@@ -66,7 +68,7 @@ final class OpenView {
     }
 
     synchronized FixedViews.Description describe() {
-        return new FixedViews.Description(id, task.nowMillis(), keepAliveMillis);
+        return new FixedViews.Description(id, owner, task.nowMillis(), keepAliveMillis);
     }
 
     synchronized boolean expired() {
