@@ -1,6 +1,5 @@
 package io.sluice;
 
-import io.sluice.http.VertxInternals;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.Map.entry;
@@ -10,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.sluice.http.VertxInternals;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -92,8 +92,13 @@ final class ArchitectureTest {
 
     @Test
     void oneClassKnowsTheInternalsOfVertx() {
-        noClasses().that().doNotBelongToAnyOf(VertxInternals.class).should().dependOnClassesThat()
-                .resideInAnyPackage("io.vertx..impl..", "io.vertx..internal..").check(CLASSES);
+        noClasses()
+                .that()
+                .doNotBelongToAnyOf(VertxInternals.class)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.vertx..impl..", "io.vertx..internal..")
+                .check(CLASSES);
     }
 
     @Test

@@ -63,7 +63,9 @@ public final class Authenticator implements AutoCloseable {
             return Optional.empty();
         }
         String[] parts = new String(decoded, StandardCharsets.UTF_8).split(":", 2);
-        return parts.length == 2 ? users.verify(parts[0], parts[1]).map(role -> new User(parts[0], role)) : Optional.empty();
+        return parts.length == 2
+                ? users.verify(parts[0], parts[1]).map(role -> new User(parts[0], role))
+                : Optional.empty();
     }
 
     private static SluiceException unauthorized(String reason) {

@@ -69,9 +69,15 @@ class SecurityTest {
     void aPasswordGivesItsOwnUsersRoleAndNothingElseGivesAny() throws IOException {
         SecurityFiles.putUser(security, "feed", Role.WRITE);
         try (Authenticator authenticator = new Authenticator(security.users())) {
-            assertThat(authenticator.userOf(security.authorization("feed")).join().role())
+            assertThat(authenticator
+                            .userOf(security.authorization("feed"))
+                            .join()
+                            .role())
                     .isEqualTo(Role.WRITE);
-            assertThat(authenticator.userOf(security.authorization("read")).join().role())
+            assertThat(authenticator
+                            .userOf(security.authorization("read"))
+                            .join()
+                            .role())
                     .isEqualTo(Role.READ);
             for (String header : Arrays.asList(
                     null,
@@ -92,7 +98,8 @@ class SecurityTest {
             List<CompletableFuture<User>> flood = IntStream.range(0, 200)
                     .mapToObj(i -> authenticator.userOf(basic("admin:" + i)))
                     .toList();
-            assertThat(authenticator.userOf(security.authorization("read"))).isCompletedWithValue(new User("read", Role.READ));
+            assertThat(authenticator.userOf(security.authorization("read")))
+                    .isCompletedWithValue(new User("read", Role.READ));
             assertThat(flood.stream().filter(CompletableFuture::isDone).map(SecurityTest::statusOf))
                     .contains(429)
                     .doesNotContain(200);

@@ -72,6 +72,16 @@ class KeptBucketIT {
             assertThat(hits.findValuesAsText("_id")).as(query).containsExactlyInAnyOrder("10", "11");
             assertThat(hits.findValuesAsText("story")).containsOnly(KeptTypes.STORY);
         }
+        // Item 10 is in a segment that has no doc values for places.
+        assertThat(cluster.call(
+                                "POST",
+                                "/items/_search",
+                                "{\"size\": 3, \"sort\": {\"_geo_distance\": {\"place\": \"48.9,2.3\"}}}")
+                        .ok()
+                        .at("/hits/hits")
+                        .valueStream()
+                        .map(hit -> "%.0f".formatted(hit.at("/sort/0").asDouble())))
+                .containsExactly("11120", "11120", "Infinity");
         assertThat(cluster.get("/items/_doc/12?routing=s0").status()).isEqualTo(404);
         assertThat(cluster.get("/items/_doc/11?routing=s2")
                         .ok()

@@ -1,10 +1,9 @@
 package io.sluice.rest;
 
-import io.sluice.json.Json;
-import java.util.EnumMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.json.Json;
 import io.sluice.launch.TestCluster;
 import io.sluice.security.Role;
 import io.sluice.security.Security;
@@ -17,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -266,7 +266,10 @@ class OfficialClientsIT {
         Map<Role, String> scrolls = new EnumMap<>(Role.class);
         for (Role user : List.of(Role.READ, Role.WRITE)) {
             String first = call("GET", "/" + INDEX + "/_search?scroll=1m", user).body();
-            scrolls.put(user, "/_search/scroll/" + Json.MAPPER.readTree(first).path("_scroll_id").asText());
+            scrolls.put(
+                    user,
+                    "/_search/scroll/"
+                            + Json.MAPPER.readTree(first).path("_scroll_id").asText());
             call("POST", "/" + INDEX + "/_search/point_in_time?keep_alive=1m", user);
         }
         assertThat(pointsInTime(Role.READ)).isOne();
@@ -275,16 +278,21 @@ class OfficialClientsIT {
         assertThat(call("DELETE", "/_search/scroll/_all", Role.READ).body()).contains("\"num_freed\":1");
         call("DELETE", "/_search/point_in_time/_all", Role.READ);
         assertThat(call("GET", scrolls.get(Role.READ), Role.READ).statusCode()).isEqualTo(404);
-        assertThat(call("GET", scrolls.get(Role.WRITE), Role.WRITE).statusCode()).isEqualTo(200);
+        assertThat(call("GET", scrolls.get(Role.WRITE), Role.WRITE).statusCode())
+                .isEqualTo(200);
         assertThat(pointsInTime(Role.READ)).isZero();
         assertThat(pointsInTime(Role.WRITE)).isOne();
 
         call("DELETE", "/_search/scroll/_all", Role.ADMIN);
-        assertThat(call("GET", scrolls.get(Role.WRITE), Role.WRITE).statusCode()).isEqualTo(404);
+        assertThat(call("GET", scrolls.get(Role.WRITE), Role.WRITE).statusCode())
+                .isEqualTo(404);
     }
 
     private static int pointsInTime(Role user) throws Exception {
-        return Json.MAPPER.readTree(call("GET", "/_search/point_in_time/_all", user).body()).path("pits").size();
+        return Json.MAPPER
+                .readTree(call("GET", "/_search/point_in_time/_all", user).body())
+                .path("pits")
+                .size();
     }
 
     @Test

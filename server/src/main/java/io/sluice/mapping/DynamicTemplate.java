@@ -5,25 +5,28 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.MeteredPattern;
 import io.sluice.mapping.field.IndexRules;
 import io.sluice.source.Wildcards;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A rule that gives some new fields a mapping other than the usual one.
  *
  * @param kind the JSON type that it applies to, or {@code *}
  */
-record DynamicTemplate(
-        String kind,
-        String match,
-        @Nullable String unmatch,
-        String pathMatch,
-        @Nullable String pathUnmatch,
-        ObjectNode mapping) {
+record DynamicTemplate(String kind, Predicate<String> names, Predicate<String> paths, ObjectNode mapping) {
     private static final List<String> KINDS = List.of("string", "long", "double", "boolean", "date", "object");
+
+    private static final List<String> OBJECT_OPTIONS = List.of("type", "dynamic", "enabled", "properties");
+
+    private enum Syntax {
+        SIMPLE,
+        REGEX
+    }
 
     /** From an entry of {@code dynamic_templates}. */
     static DynamicTemplate parse(JsonNode entry, IndexRules rules) {
@@ -33,13 +36,13 @@ record DynamicTemplate(
         var options = new JsonOptions(entry.get(name), "dynamic template [" + name + "]", SluiceException::mapping);
         if (!(options.require("mapping") instanceof ObjectNode mapping))
             throw options.invalid("mapping", "must be an object");
-        options.onlyDefault("match_pattern", "simple");
+        Syntax syntax = options.choice("match_pattern", Syntax.SIMPLE);
         var template = new DynamicTemplate(
                 options.text("match_mapping_type", "*"),
-                options.text("match", "*"),
-                options.text("unmatch"),
-                options.text("path_match", "*"),
-                options.text("path_unmatch"),
+                pattern(options, "match", syntax, true)
+                        .and(pattern(options, "unmatch", syntax, false).negate()),
+                pattern(options, "path_match", syntax, true)
+                        .and(pattern(options, "path_unmatch", syntax, false).negate()),
                 mapping);
         options.finish();
         if (!template.kind.equals("*") && !KINDS.contains(template.kind))
@@ -48,11 +51,27 @@ record DynamicTemplate(
         return template;
     }
 
+    private static Predicate<String> pattern(JsonOptions options, String option, Syntax syntax, boolean ifAbsent) {
+        String pattern = options.text(option);
+        if (pattern == null) return _ -> ifAbsent;
+        try {
+            return syntax == Syntax.REGEX
+                    ? new MeteredPattern(pattern, 0)::matches
+                    : name -> Wildcards.matches(pattern, name);
+        } catch (IllegalArgumentException e) {
+            throw options.error("has an invalid [" + option + "]: " + e.getMessage());
+        }
+    }
+
     /** Refuses now a mapping that no field could get, rather than each document that would need it. */
     private void requireUsable(IndexRules rules, JsonOptions options) {
         if (mapping.toString().contains("{name}")) return;
         String complaint = null;
         for (String candidate : kind.equals("*") ? KINDS : List.of(kind)) {
+            // Any mapping with no type passes as an object's, since the rest of it is dropped there.
+            if (kind.equals("*")
+                    && candidate.equals("object")
+                    && !mapping.propertyStream().map(Map.Entry::getKey).allMatch(OBJECT_OPTIONS::contains)) continue;
             ObjectNode sample = Json.object();
             sample.putObject("properties").set("sample", apply("sample", DynamicFields.typed(typeOf(candidate))));
             try {
@@ -76,10 +95,8 @@ record DynamicTemplate(
     /** The usual mapping is what the field would get without templates. */
     boolean matches(String prefix, String name, ObjectNode usual) {
         return (kind.equals("*") || typeOf(kind).equals(usual.path("type").asText()))
-                && Wildcards.matches(match, name)
-                && Wildcards.matches(pathMatch, prefix + name)
-                && (unmatch == null || !Wildcards.matches(unmatch, name))
-                && (pathUnmatch == null || !Wildcards.matches(pathUnmatch, prefix + name));
+                && names.test(name)
+                && paths.test(prefix + name);
     }
 
     ObjectNode apply(String name, ObjectNode usual) {
@@ -87,6 +104,10 @@ record DynamicTemplate(
         ObjectNode definition = (ObjectNode)
                 fill(mapping, text -> text.replace("{dynamic_type}", type).replace("{name}", name));
         if (!definition.has("type")) definition.put("type", type);
+        // A template that leaves the type open is meant for the values, and still meets the objects that hold them.
+        if (type.equals("object")
+                && !mapping.path("type").asText().equals("object")
+                && MappingMerger.isObject(definition)) definition.retain(OBJECT_OPTIONS);
         if (usual.has("format")
                 && !definition.has("format")
                 && definition.path("type").asText().equals("date")) definition.setAll(usual);

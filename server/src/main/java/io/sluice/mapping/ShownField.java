@@ -37,7 +37,10 @@ public record ShownField(MappedField field, @Nullable ValueFormat format) {
     /** The values that a source has for it, as they were indexed. */
     public List<JsonNode> inSource(Schema schema, JsonNode source) {
 
-        if (field instanceof MappedGeoPoint) return places(SourcePaths.follow(source, schema.sourcePath(field)));
+        if (field instanceof MappedGeoPoint places)
+            return places.inSource(source).stream()
+                    .<JsonNode>map(GeoPoint::toGeoJson)
+                    .toList();
         List<JsonNode> values = new ArrayList<>();
         for (String text : indexedTexts(schema.sourcePaths(field).stream(), source)) {
             // As text, since a date's format may count in seconds, and a number is taken for milliseconds.
@@ -58,17 +61,5 @@ public record ShownField(MappedField field, @Nullable ValueFormat format) {
         return paths.flatMap(path -> SourcePaths.valuesAndNulls(source, path))
                 .flatMap(value -> Stream.ofNullable(field.indexedText(value)))
                 .toList();
-    }
-
-    private static List<JsonNode> places(Stream<JsonNode> found) {
-        List<JsonNode> places = new ArrayList<>();
-        for (JsonNode value : found.flatMap(GeoPoint::values).toList()) {
-            try {
-                places.add(GeoPoint.parse(value).toGeoJson());
-            } catch (IllegalArgumentException malformed) {
-                // It was not indexed either.
-            }
-        }
-        return places;
     }
 }

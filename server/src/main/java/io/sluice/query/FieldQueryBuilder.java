@@ -1,5 +1,6 @@
 package io.sluice.query;
 
+import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class FieldQueryBuilder extends QueryBuilder {
         this.field = field;
         this.group = group;
         this.tieBreaker = tieBreaker;
+        setEnableGraphQueries(!Trait.SHINGLED.isOf(analyzer));
         setAutoGenerateMultiTermSynonymsPhraseQuery(
                 matcher.synonymPhrases() && group.keySet().stream().allMatch(FieldQueryBuilder::hasPositions));
     }

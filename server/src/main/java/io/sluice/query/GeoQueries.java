@@ -2,6 +2,7 @@ package io.sluice.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.DistanceUnit;
 import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
@@ -84,19 +85,8 @@ record GeoQueries(QueryScope scope) {
     private static double metres(JsonOptions options) {
         Matcher distance = DISTANCE.matcher(options.requireText("distance").strip());
         if (!distance.matches()) throw options.invalid("distance", "must be a number and a unit");
-        double metres = Double.parseDouble(distance.group(1))
-                * switch (distance.group(2)) {
-                    case "mm", "millimeters" -> 0.001;
-                    case "cm", "centimeters" -> 0.01;
-                    case "", "m", "meters" -> 1;
-                    case "km", "kilometers" -> 1000;
-                    case "in", "inch" -> 0.0254;
-                    case "ft", "feet" -> 0.3048;
-                    case "yd", "yards" -> 0.9144;
-                    case "mi", "miles" -> 1609.344;
-                    case "NM", "nmi", "nauticalmiles" -> 1852;
-                    default -> throw options.invalid("distance", "must have a known unit");
-                };
+        double metres = Double.parseDouble(distance.group(1)) * DistanceUnit.metres(distance.group(2));
+        if (Double.isNaN(metres)) throw options.invalid("distance", "must have a known unit");
         if (metres <= 0) throw options.invalid("distance", "must be greater than zero");
         return metres;
     }

@@ -82,7 +82,7 @@ final class Patterns {
                         Matcher.quoteReplacement(part.group(1) == null ? part.group() : change.apply(part.group())));
     }
 
-    private static MappedTerms terms(MappedField field, String type) {
+    static MappedTerms terms(MappedField field, String type) {
         if (field instanceof MappedTerms terms) return terms;
         throw new IllegalArgumentException(
                 "Can only use " + type + " queries on keyword and text fields, not on " + field);

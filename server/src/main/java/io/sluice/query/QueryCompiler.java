@@ -6,6 +6,7 @@ import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.date.BadDateException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
@@ -78,6 +79,8 @@ public final class QueryCompiler {
             case "range" -> onField(type, body, null, new TermQueries(scope)::range);
             case "prefix" -> onField(type, body, "value", new TermQueries(scope)::prefix);
             case "wildcard" -> onField(type, body, "value", new TermQueries(scope)::wildcard);
+            case "regexp" -> onField(type, body, "value", new TermQueries(scope)::regexp);
+            case "wrapper" -> boosted(type, body, this::wrapper);
             case "fuzzy" -> onField(type, body, "value", new TermQueries(scope)::fuzzy);
             case "match" -> match(type, body, MatchType.BEST_FIELDS);
             case "match_phrase" -> match(type, body, MatchType.PHRASE);
@@ -112,6 +115,16 @@ public final class QueryCompiler {
         boolean adjust = options.flag("adjust_pure_negative", true);
         if (all.clauses().isEmpty()) return leaf(MatchAllDocsQuery.INSTANCE);
         return adjust ? Queries.allowingOnlyNegatives(query) : query;
+    }
+
+    private Query wrapper(JsonOptions options) {
+        byte[] json;
+        try {
+            json = Base64.getDecoder().decode(options.requireText("query").replaceAll("\\s", ""));
+        } catch (IllegalArgumentException e) {
+            throw options.invalid("query", "must be a query's JSON in Base64");
+        }
+        return query(Json.parse(json));
     }
 
     private Query disMax(JsonOptions options) {

@@ -6,17 +6,21 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** What all the parts of one query share: the schema, the clock, and the count of clauses so far. */
 final class QueryScope {
     private static final int MAX_TEXT_LENGTH = 32_000;
+    private static final int MAX_AUTOMATON_BYTES = 16 << 20;
 
     private final Schema schema;
     private final long nowMillis;
     private boolean usedNow;
     private int clauses;
+    private long automatonBytes;
 
     QueryScope(Schema schema, long nowMillis) {
         this.schema = schema;
@@ -68,5 +72,13 @@ final class QueryScope {
     /** Called before each leaf is built, so that an oversized query is refused before it takes time or memory. */
     void countClause() {
         if (++clauses > IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
+    }
+
+    /** Each pattern is limited, and so must be their sum: the time to build an automaton follows its size. */
+    Query charged(Query leaf) {
+        if (leaf instanceof AutomatonQuery pattern) automatonBytes += pattern.ramBytesUsed();
+        if (automatonBytes > MAX_AUTOMATON_BYTES)
+            throw failure("its patterns are too complex together. Use fewer, or name fewer fields");
+        return leaf;
     }
 }

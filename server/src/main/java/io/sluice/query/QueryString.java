@@ -14,6 +14,7 @@ import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code query_string} query and the {@code q} parameter: Lucene's classic syntax over mapped fields. */
@@ -163,8 +164,11 @@ final class QueryString extends QueryParser {
     }
 
     @Override
-    protected Query getRegexpQuery(@Nullable String name, String pattern) throws ParseException {
-        throw new ParseException("regular expressions are not supported");
+    protected Query getRegexpQuery(@Nullable String name, String pattern) {
+        return matcher.each(
+                fields(name),
+                tieBreaker,
+                field -> Regexps.compile(field, matcher.normalize(field, pattern), RegExp.ALL, false));
     }
 
     @Override

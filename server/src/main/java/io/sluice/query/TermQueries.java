@@ -87,6 +87,16 @@ record TermQueries(QueryScope scope) {
         return on(name, field -> Patterns.wildcard(field, pattern, ignoreCase));
     }
 
+    Query regexp(String name, JsonOptions options) {
+        String pattern = options.requireText("value");
+        int syntax = Regexps.syntax(options);
+        boolean ignoreCase = options.flag("case_insensitive", false);
+        options.onlyDefault("rewrite", "constant_score");
+        // A pattern that needs more than Lucene's default is refused, whatever this allows.
+        options.integer("max_determinized_states", 1, 1, Integer.MAX_VALUE);
+        return on(name, field -> Regexps.compile(field, pattern, syntax, ignoreCase));
+    }
+
     Query fuzzy(String name, JsonOptions options) {
         String value = options.requireText("value");
         Fuzziness fuzziness = Fuzziness.read(options, "prefix_length", "max_expansions", "transpositions")
@@ -119,7 +129,7 @@ record TermQueries(QueryScope scope) {
     private Query on(String name, Function<MappedField, Query> builder) {
         scope.countClause();
         MappedField field = scope.field(name);
-        return field == null ? MatchNoDocsQuery.INSTANCE : builder.apply(field);
+        return field == null ? MatchNoDocsQuery.INSTANCE : scope.charged(builder.apply(field));
     }
 
     private static @Nullable String bound(JsonOptions options, String... names) {

@@ -111,7 +111,7 @@ record TextMatcher(
 
     Query leaf(Supplier<Query> builder) {
         scope.countClause();
-        return Objects.requireNonNull(leniently(builder));
+        return scope.charged(Objects.requireNonNull(leniently(builder)));
     }
 
     private @Nullable Query leniently(Supplier<? extends @Nullable Query> builder) {

@@ -1,6 +1,5 @@
 package io.sluice.rest;
 
-import io.sluice.security.User;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
@@ -9,6 +8,7 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.metrics.RequestMetrics;
 import io.sluice.security.Authenticator;
 import io.sluice.security.Role;
+import io.sluice.security.User;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -104,7 +104,8 @@ final class Exchange {
     private void admit(User user) {
         if (stage != Stage.READING) return;
         try {
-            RestRequest head = new RestRequest(http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user);
+            RestRequest head =
+                    new RestRequest(http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user);
             presentation = Presentation.of(head);
             Router.Found found = route(head.method());
             Route route = found.route();
@@ -113,8 +114,8 @@ final class Exchange {
                 throw new SluiceException(
                         403,
                         "security_exception",
-                        "[" + route.name() + "] needs the " + route.role() + " role, and this user has the " + user.role()
-                                + " role");
+                        "[" + route.name() + "] needs the " + route.role() + " role, and this user has the "
+                                + user.role() + " role");
             }
             if (route.hasRoom() != null && !(backlog.admits() && route.hasRoom().getAsBoolean())) {
                 answer(TOO_BUSY);
@@ -254,12 +255,13 @@ final class Exchange {
         }
         String source = head.param("source");
         if (source == null) return new RestRequest(head.method(), head.params(), bytes, memory, head.user());
-if (bytes.length > 0 || route.role() != Role.READ) {
+        if (bytes.length > 0 || route.role() != Role.READ) {
             throw SluiceException.illegalArgument(
                     "parameter [source] is only for a request that reads and has no body");
         }
         RequestBody.checkType(head.required("source_content_type"));
-        return new RestRequest(head.method(), head.params(), source.getBytes(StandardCharsets.UTF_8), memory, head.user());
+        return new RestRequest(
+                head.method(), head.params(), source.getBytes(StandardCharsets.UTF_8), memory, head.user());
     }
 
     /** Its connection is about to be closed, and a client can do more with an answer than with a reset. Any thread may call it. */

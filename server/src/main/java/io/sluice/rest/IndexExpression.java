@@ -26,8 +26,9 @@ public record IndexExpression(
         boolean allowNoIndices,
         boolean expandOpen,
         boolean expandClosed) {
-    /** Declare these on a route that uses {@link #of(RestRequest)}. */
-    public static final List<String> PARAMS = List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+    /** Declare these on a route that uses {@link #of(RestRequest)}. No index is throttled, so the last changes nothing. */
+    public static final List<String> PARAMS =
+            List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
 
     public static final IndexExpression EVERYTHING = lenient(List.of());
 

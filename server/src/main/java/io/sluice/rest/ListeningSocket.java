@@ -1,9 +1,8 @@
 package io.sluice.rest;
 
-import io.sluice.http.VertxInternals;
 import io.netty.channel.Channel;
+import io.sluice.http.VertxInternals;
 import io.vertx.core.http.HttpConnection;
-import io.vertx.core.http.impl.HttpServerConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +13,7 @@ final class ListeningSocket {
     private volatile @Nullable Channel socket;
 
     void learnFrom(HttpConnection connection) {
-        socket = VertxInternals.handlerOf(connection)
-                .channel()
-                .parent();
+        socket = VertxInternals.handlerOf(connection).channel().parent();
     }
 
     /** When it returns, every connection that was accepted has been queued for its event loop. */

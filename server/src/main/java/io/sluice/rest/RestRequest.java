@@ -1,6 +1,5 @@
 package io.sluice.rest;
 
-import io.sluice.security.User;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -8,6 +7,7 @@ import io.sluice.id.Token;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.security.User;
 import io.sluice.source.SourceFilter;
 import java.time.Duration;
 import java.util.ArrayList;

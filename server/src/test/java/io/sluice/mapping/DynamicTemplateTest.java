@@ -53,7 +53,7 @@ class DynamicTemplateTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'t': {'mapping': {'type': 'nested'}}}                  | [nested]
-            {'t': {'match_pattern': 'regex', 'mapping': {}}}        | [match_pattern]
+            {'t': {'match_pattern': 'regex', 'match': '(', 'mapping': {}}} | [match]
             {'t': {'match_mapping_type': 'text', 'mapping': {}}}    | [match_mapping_type]
             {'t': {'match': '*'}}                                   | requires [mapping]
             """)

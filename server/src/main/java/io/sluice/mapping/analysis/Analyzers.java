@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
@@ -29,18 +30,20 @@ public final class Analyzers {
     private static final Map<String, JsonNode> PRESET_FILTERS =
             Map.of("edge_ngram", Json.object().put("type", "edge_ngram").put("max_gram", 1));
 
-    private static final Analyzer LOWERCASE =
-            new Analyzers(Json.object(), 1).normalizer(options(Json.object().put("filter", "lowercase"), "normalizer"));
+    private static final Analyzer LOWERCASE = new Analyzers(Json.object(), 1, 3)
+            .normalizer(options(Json.object().put("filter", "lowercase"), "normalizer"));
 
     private final JsonNode settings;
     private final int maxNgramDiff;
+    private final int maxShingleDiff;
     private final Map<String, Analyzer> analyzers = new HashMap<>();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
 
     /** Builds everything in an index's {@code analysis} settings, so that a mistake is found when it is made. */
-    public Analyzers(JsonNode settings, int maxNgramDiff) {
+    public Analyzers(JsonNode settings, int maxNgramDiff, int maxShingleDiff) {
         this.settings = settings;
         this.maxNgramDiff = maxNgramDiff;
+        this.maxShingleDiff = maxShingleDiff;
         JsonOptions sections = options(settings, "[analysis]");
         define(sections, "char_filter", (name, _) -> charFilter(Json.MAPPER.valueToTree(name)));
         define(sections, "tokenizer", (name, _) -> tokenizer(Json.MAPPER.valueToTree(name)));
@@ -55,10 +58,6 @@ public final class Analyzers {
         if (defined != null) return defined;
         String type = name.equals("default") ? "standard" : name;
         return BUILT_IN.computeIfAbsent(type, _ -> BuiltInAnalyzers.create(type, options(Json.object(), type)));
-    }
-
-    public static boolean stripsHtml(Analyzer analyzer) {
-        return analyzer instanceof Chain.Built custom && custom.stripsHtml();
     }
 
     public String nameIfDefined(String name, String fallback) {
@@ -94,7 +93,7 @@ public final class Analyzers {
                 steps.stream().map(CharFilters.Step::wrap).toList(),
                 tokenizer == null ? KeywordTokenizer::new : tokenizer(tokenizer),
                 List.of(),
-                steps.stream().anyMatch(CharFilters.Step::stripsHtml));
+                steps.stream().flatMap(step -> step.traits().stream()).collect(Collectors.toSet()));
         for (JsonNode reference : filters) {
             Chain.Filter filter = filter(reference, chain);
             if (tokenizer == null && filter.kind() != Chain.Kind.NORMALIZING) {
@@ -131,7 +130,7 @@ public final class Analyzers {
     }
 
     private Chain.Filter filter(JsonNode reference, Chain before) {
-        return step("filter", reference, options -> TokenFilters.create(options, before, maxNgramDiff));
+        return step("filter", reference, options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff));
     }
 
     private <T> T step(String section, JsonNode reference, Function<JsonOptions, T> factory) {

@@ -2,8 +2,10 @@ package io.sluice.mapping.analysis;
 
 import java.io.Reader;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -15,8 +17,8 @@ record Chain(
         List<UnaryOperator<Reader>> charFilters,
         Supplier<Tokenizer> tokenizer,
         List<Filter> filters,
-        boolean stripsHtml) {
-    static final Chain WHITESPACE = new Chain(List.of(), WhitespaceTokenizer::new, List.of(), false);
+        Set<Trait> traits) {
+    static final Chain WHITESPACE = new Chain(List.of(), WhitespaceTokenizer::new, List.of(), Set.of());
 
     enum Kind {
         /** Works on characters, so it also applies to the part of a word in a prefix, wildcard or fuzzy query. */
@@ -26,14 +28,22 @@ record Chain(
     }
 
     /** @param normalize what it does to a lone term, which must stay one term */
-    record Filter(Kind kind, UnaryOperator<TokenStream> wrap, UnaryOperator<TokenStream> normalize) {}
+    record Filter(Kind kind, UnaryOperator<TokenStream> wrap, UnaryOperator<TokenStream> normalize, Set<Trait> traits) {
+        Filter(Kind kind, UnaryOperator<TokenStream> wrap, UnaryOperator<TokenStream> normalize) {
+            this(kind, wrap, normalize, Set.of());
+        }
+
+        Filter with(Trait trait) {
+            return new Filter(kind, wrap, normalize, Set.of(trait));
+        }
+    }
 
     Chain then(Filter filter) {
         return new Chain(
                 charFilters,
                 tokenizer,
                 Stream.concat(filters.stream(), Stream.of(filter)).toList(),
-                stripsHtml);
+                Stream.concat(traits.stream(), filter.traits().stream()).collect(Collectors.toSet()));
     }
 
     Chain withoutSynonyms() {
@@ -43,7 +53,7 @@ record Chain(
                 filters.stream()
                         .filter(filter -> filter.kind() != Kind.SYNONYMS)
                         .toList(),
-                stripsHtml);
+                traits);
     }
 
     Analyzer toAnalyzer() {
@@ -51,8 +61,8 @@ record Chain(
     }
 
     final class Built extends Analyzer {
-        boolean stripsHtml() {
-            return stripsHtml;
+        boolean has(Trait trait) {
+            return traits.contains(trait);
         }
 
         @Override

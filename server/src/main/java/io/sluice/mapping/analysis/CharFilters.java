@@ -18,7 +18,7 @@ final class CharFilters {
     private static final int MAX_RULE_LENGTH = 256;
 
     /** A step, and how many times longer it can make a text. */
-    record Step(UnaryOperator<Reader> wrap, double growth, boolean stripsHtml) {}
+    record Step(UnaryOperator<Reader> wrap, double growth, Set<Trait> traits) {}
 
     private CharFilters() {}
 
@@ -27,9 +27,11 @@ final class CharFilters {
         return switch (type) {
             case "html_strip" -> {
                 Set<String> kept = Set.copyOf(options.texts("escaped_tags"));
-                yield new Step(reader -> new HTMLStripCharFilter(reader, kept), 1, true);
+                yield new Step(reader -> new HTMLStripCharFilter(reader, kept), 1, Set.of(Trait.STRIPS_HTML));
             }
             case "mapping" -> mapping(options);
+            case "pattern_replace" ->
+                new Step(PatternReplace.read(options, true)::inText, PatternReplace.GROWTH, Set.of(Trait.METERED));
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
     }
@@ -50,7 +52,7 @@ final class CharFilters {
             growth = Math.max(growth, (double) to.length() / from.length());
         }
         NormalizeCharMap rules = map.build();
-        return new Step(reader -> new MappingCharFilter(rules, reader), growth, false);
+        return new Step(reader -> new MappingCharFilter(rules, reader), growth, Set.of());
     }
 
     private static String unescape(String text) {

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.text.ParseException;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
@@ -27,6 +29,7 @@ import org.apache.lucene.analysis.miscellaneous.KeywordRepeatFilter;
 import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
 import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
+import org.apache.lucene.analysis.miscellaneous.StemmerOverrideFilter;
 import org.apache.lucene.analysis.miscellaneous.TrimFilter;
 import org.apache.lucene.analysis.miscellaneous.TruncateTokenFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
@@ -34,6 +37,7 @@ import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.NGramTokenFilter;
 import org.apache.lucene.analysis.reverse.ReverseStringFilter;
+import org.apache.lucene.analysis.shingle.ShingleFilter;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
@@ -43,10 +47,13 @@ import org.apache.lucene.analysis.util.ElisionFilter;
 
 /** Steps that change, add or drop tokens. */
 final class TokenFilters {
+    private static final int MAX_SHINGLE_SIZE = 20;
+    private static final int MAX_JOINT_LENGTH = 16;
+
     private TokenFilters() {}
 
     /** @param before the steps ahead of this one, which synonym rules go through too */
-    static Filter create(JsonOptions options, Chain before, int maxNgramDiff) {
+    static Filter create(JsonOptions options, Chain before, int maxNgramDiff, int maxShingleDiff) {
         String type = options.requireText("type");
         return switch (type) {
             case "lowercase" -> normalizing(LowerCaseFilter::new);
@@ -103,11 +110,69 @@ final class TokenFilters {
                 boolean original = options.flag("preserve_original", false);
                 yield other(in -> new NGramTokenFilter(in, grams.min(), grams.max(), original));
             }
+            case "shingle" -> shingle(options, maxShingleDiff);
+            case "unique" ->
+                other(
+                        options.flag("only_on_same_position", false)
+                                ? RemoveDuplicatesTokenFilter::new
+                                : UniqueFilter::new);
+            case "stemmer_override" -> stemmerOverride(options);
+            case "pattern_replace" ->
+                normalizing(PatternReplace.read(options, options.flag("all", true))::inTokens)
+                        .with(Trait.METERED);
             case "word_delimiter_graph" -> wordDelimiter(options);
             case "synonym" -> synonyms(options, before, false);
             case "synonym_graph" -> synonyms(options, before, true);
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
+    }
+
+    private static Filter shingle(JsonOptions options, int maxDifference) {
+        int min = options.integer("min_shingle_size", 2, 2, MAX_SHINGLE_SIZE);
+        int max = options.integer("max_shingle_size", 2, 2, MAX_SHINGLE_SIZE);
+        boolean unigrams = options.flag("output_unigrams", true);
+        boolean unigramsIfNone = options.flag("output_unigrams_if_no_shingles", false);
+        String separator = options.text("token_separator", ShingleFilter.DEFAULT_TOKEN_SEPARATOR);
+        String filler = options.text("filler_token", ShingleFilter.DEFAULT_FILLER_TOKEN);
+        if (min > max) throw options.error("has a [min_shingle_size] above its [max_shingle_size]");
+        if (separator.length() + filler.length() > MAX_JOINT_LENGTH)
+            throw options.error(
+                    "has more than " + MAX_JOINT_LENGTH + " characters in [token_separator] and [filler_token]");
+        int difference = max - min + (unigrams ? 1 : 0);
+        if (difference > maxDifference)
+            throw options.error("makes " + (difference + 1) + " tokens of each word; [index.max_shingle_diff] allows "
+                    + maxDifference + " more than one");
+        Filter filter = other(in -> {
+            ShingleFilter shingles = new ShingleFilter(in, min, max);
+            shingles.setOutputUnigrams(unigrams);
+            shingles.setOutputUnigramsIfNoShingles(unigramsIfNone);
+            shingles.setTokenSeparator(separator);
+            shingles.setFillerToken(filler);
+            return shingles;
+        });
+        return difference > 0 ? filter.with(Trait.SHINGLED) : filter;
+    }
+
+    private static Filter stemmerOverride(JsonOptions options) {
+        if (options.get("rules_path") != null)
+            throw options.error("does not support [rules_path]; list them in [rules]");
+        options.require("rules");
+        var overrides = new StemmerOverrideFilter.Builder(false);
+        for (String rule : options.texts("rules")) {
+            if (rule.isBlank() || rule.startsWith("#")) continue;
+            String[] sides = rule.split("=>", -1);
+            List<String> words =
+                    Stream.of(sides[0].split(",", -1)).map(String::strip).toList();
+            if (sides.length != 2 || sides[1].isBlank() || sides[1].contains(",") || words.contains(""))
+                throw options.error("has a rule that is not like [mice, mouses => mouse]: [" + rule + "]");
+            for (String word : words) overrides.add(word, sides[1].strip());
+        }
+        try {
+            StemmerOverrideFilter.StemmerOverrideMap map = overrides.build();
+            return other(in -> new StemmerOverrideFilter(in, map));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static Filter wordDelimiter(JsonOptions options) {

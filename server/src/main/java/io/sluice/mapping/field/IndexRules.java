@@ -26,7 +26,8 @@ public record IndexRules(
         return new IndexRules(
                 new Analyzers(
                         Objects.requireNonNullElse(index.get("analysis"), Json.object()),
-                        index.integer("max_ngram_diff", 1, 0, Integer.MAX_VALUE)),
+                        index.integer("max_ngram_diff", 1, 0, Integer.MAX_VALUE),
+                        index.integer("max_shingle_diff", 3, 0, Integer.MAX_VALUE)),
                 group(settings, "/mapping/total_fields").integer("limit", 1000, 0, Integer.MAX_VALUE),
                 // A mapping nests twice for each level, and the catalog that holds it must stay readable.
                 group(settings, "/mapping/depth").integer("limit", 20, 1, Json.MAX_NESTING / 2 - 10),

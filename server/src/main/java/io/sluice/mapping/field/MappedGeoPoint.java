@@ -1,16 +1,22 @@
 package io.sluice.mapping.field;
 
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.source.SourcePaths;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.index.IndexableField;
 
-/** Places, which only the geo queries can find. */
+/** Places, which only the geo queries can find, and only their distance can sort. */
 public final class MappedGeoPoint extends MappedOpaque {
     private final boolean ignoresMalformed;
+    private final boolean sortable;
 
     MappedGeoPoint(FieldSpec spec) {
         super(spec, "can be searched only with a geo query");
@@ -18,7 +24,7 @@ public final class MappedGeoPoint extends MappedOpaque {
         options.onlyDefault("index", "true");
         options.onlyDefault("store", "false");
         options.onlyDefault("ignore_z_value", "true");
-        options.flag("doc_values", true);
+        sortable = options.flag("doc_values", true);
         ignoresMalformed = options.flag("ignore_malformed", spec.rules().ignoreMalformed());
         if (!subfields().isEmpty() || !copyTo().isEmpty())
             throw options.error("does not support [fields] or [copy_to]");
@@ -27,6 +33,15 @@ public final class MappedGeoPoint extends MappedOpaque {
     @Override
     public boolean ignoresMalformed() {
         return ignoresMalformed;
+    }
+
+    /**
+     * The Lucene field with the doc values. It is not the field itself, which has none in segments of release 0.1.0 and so can
+     * never gain any. No mapping can have a name that ends in a dot.
+     */
+    public String sortField() {
+        if (!sortable) throw SluiceException.illegalArgument("Can't sort on " + this + " because it has no doc values");
+        return name() + ".";
     }
 
     /** An object or an array comes as its JSON text. */
@@ -38,5 +53,21 @@ public final class MappedGeoPoint extends MappedOpaque {
                 ? GeoPoint.parse(Json.parse(text.getBytes(StandardCharsets.UTF_8)))
                 : GeoPoint.parse(text);
         out.add(new LatLonPoint(name(), point.latitude(), point.longitude()));
+        if (sortable) out.add(new LatLonDocValuesField(sortField(), point.latitude(), point.longitude()));
+    }
+
+    /** The places that a source has for it, as they were indexed. */
+    public List<GeoPoint> inSource(JsonNode source) {
+        List<GeoPoint> places = new ArrayList<>();
+        for (JsonNode value :
+                SourcePaths.follow(source, name()).flatMap(GeoPoint::values).toList()) {
+            try {
+                String standIn = value.isNull() ? indexedText(value) : null;
+                places.add(standIn == null ? GeoPoint.parse(value) : GeoPoint.parse(standIn));
+            } catch (IllegalArgumentException malformed) {
+                // It was not indexed either.
+            }
+        }
+        return places;
     }
 }

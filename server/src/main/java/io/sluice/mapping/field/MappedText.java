@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.Trait;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class MappedText extends MappedTerms {
     }
 
     private final Analyzer analyzer;
+    private final boolean metered;
     private final int positionGap;
     private final IndexingAnalyzer indexingAnalyzer;
     private final Analyzer searchAnalyzer;
@@ -60,6 +62,7 @@ public final class MappedText extends MappedTerms {
         String phraseName =
                 options.text("search_quote_analyzer", analyzers.nameIfDefined("default_search_quoted", searchName));
         analyzer = analyzers.requireAnalyzer(indexName, SluiceException::mapping);
+        metered = Trait.METERED.isOf(analyzer);
         searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
         phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);
         positionGap = options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP);
@@ -75,6 +78,7 @@ public final class MappedText extends MappedTerms {
         // Highlighting analyzes the source again, so neither these nor offsets need to be indexed.
         options.choice("term_vector", TermVector.NO);
         options.onlyDefault("fielddata", "false");
+        options.onlyDefault("doc_values", "false");
         options.onlyDefault("index_phrases", "false");
     }
 
@@ -117,7 +121,7 @@ public final class MappedText extends MappedTerms {
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         if (!indexed) return;
         // The standard and language analyzers cut long words, so they are spared this second pass.
-        if (text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase)) checkTerms(text);
+        if (metered || (text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase))) checkTerms(text);
         out.add(indexingAnalyzer.field(name(), text, luceneType));
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.rest.search;
 
-import io.sluice.security.User;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,6 +19,7 @@ import io.sluice.search.syntax.Options;
 import io.sluice.search.view.FixedViews;
 import io.sluice.search.view.FixedViews.Kind;
 import io.sluice.security.Role;
+import io.sluice.security.User;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,7 +104,11 @@ final class FixedViewEndpoints {
         long keepAliveMillis = SearchParameters.keepAliveMillis(
                 keepAliveName, parameters.request().required(keepAliveName));
         AnswerStyle style = parameters.style(body.request(), false);
-        return new RetriedSearch(searches, parameters, body, search -> views.open(kind, parameters.request().user().name(), search, style, keepAliveMillis))
+        return new RetriedSearch(
+                        searches,
+                        parameters,
+                        body,
+                        search -> views.open(kind, parameters.request().user().name(), search, style, keepAliveMillis))
                 .respond(content, outdated -> views.close(FixedViews.idOf(outdated), kind));
     }
 
@@ -174,9 +178,11 @@ final class FixedViewEndpoints {
 
     /** Those that the user opened, or everybody's for an admin. An id is all that it takes to use or close a view. */
     private CompletableFuture<List<FixedViews.Description>> all(Kind kind, User user) {
-        return views.list(kind).thenApply(open -> open.stream()
-                .filter(view -> user.role() == Role.ADMIN || view.owner().equals(user.name()))
-                .toList());
+        return views.list(kind)
+                .thenApply(open -> open.stream()
+                        .filter(view ->
+                                user.role() == Role.ADMIN || view.owner().equals(user.name()))
+                        .toList());
     }
 
     /** Completes with whether each was open. */

@@ -40,7 +40,8 @@ final class MultiSearchLines {
                     request.method(),
                     withHeader(request, header),
                     lines.remove().getBytes(StandardCharsets.UTF_8),
-                    request.memory()));
+                    request.memory(),
+                    request.user()));
             items.add(searches.of(parameters, searches.body(parameters, false), false));
         }
         if (items.isEmpty()) throw SluiceException.invalid("no requests added");

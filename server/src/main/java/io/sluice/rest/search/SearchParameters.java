@@ -28,7 +28,6 @@ record SearchParameters(RestRequest request) {
                             "timeout",
                             "search_type",
                             "request_cache",
-                            "ignore_throttled",
                             "ccs_minimize_roundtrips"))
             .toList();
 

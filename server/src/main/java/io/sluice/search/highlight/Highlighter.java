@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
-import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedTerms;
@@ -90,7 +90,7 @@ public final class Highlighter {
             if (markedLength > MAX_MARKED_LENGTH)
                 throw SluiceException.illegalArgument("a hit has too many matches to highlight, in ["
                         + target.field().name() + "]");
-            boolean html = target.field() instanceof MappedText words && Analyzers.stripsHtml(words.analyzer());
+            boolean html = target.field() instanceof MappedText words && Trait.STRIPS_HTML.isOf(words.analyzer());
             boolean whole =
                     target.field().type().equals("keyword") || target.options().fragments() == 0;
             for (String fragment : new Fragments(text, target.options(), whole, html).of(matches))

@@ -45,6 +45,7 @@ record SortColumn(
                         new SortField(null, SortField.Type.DOC, key.descending()),
                         doc -> ((Integer) doc).longValue(),
                         value -> (int) number(value));
+            case SortKey.DISTANCE -> DistanceSort.column(key, schema);
             default -> ofField(key, schema, nowMillis);
         };
     }

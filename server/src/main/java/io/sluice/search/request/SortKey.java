@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One key of a {@code sort}.
  *
  * @param missing the value for documents that have none, or null to put them first or last
+ * @param distance null unless the field is {@link #DISTANCE}
  */
 public record SortKey(
         String field,
@@ -22,9 +23,11 @@ public record SortKey(
         Mode mode,
         boolean missingFirst,
         @Nullable JsonNode missing,
-        @Nullable String unmappedType) {
+        @Nullable String unmappedType,
+        @Nullable DistanceFrom distance) {
     public static final String SCORE = "_score";
     public static final String DOC = "_doc";
+    public static final String DISTANCE = "_geo_distance";
 
     /** A number that differs for every document of a point in time: its shard's rank, then its place in the shard. */
     public static final String SHARD_DOC = "_shard_doc";
@@ -53,6 +56,8 @@ public record SortKey(
     }
 
     private static SortKey parse(String field, JsonNode definition) {
+        if (field.equals("_script"))
+            throw SluiceException.parsing("a sort by [_script] is not supported, since Sluice runs no scripts");
         JsonOptions options =
                 Options.of("sort", definition.isTextual() ? Json.object().set("order", definition) : definition);
         String order = Options.choice(options, "order", "asc", "desc");
@@ -67,7 +72,8 @@ public record SortKey(
                 Mode.valueOf(mode.toUpperCase(Locale.ROOT)),
                 place.equals("_first"),
                 place.equals("_first") || place.equals("_last") ? null : missing,
-                options.text("unmapped_type"));
+                options.text("unmapped_type"),
+                field.equals(DISTANCE) ? DistanceFrom.parse(definition, options) : null);
         options.finish();
         return key;
     }

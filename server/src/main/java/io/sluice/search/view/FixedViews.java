@@ -93,8 +93,10 @@ public final class FixedViews {
                     .toList();
             out.list(
                     views,
-                    (view, _) ->
-                            out.string(view.id()).string(view.owner()).number(view.createdMillis()).number(view.keepAliveMillis()));
+                    (view, _) -> out.string(view.id())
+                            .string(view.owner())
+                            .number(view.createdMillis())
+                            .number(view.keepAliveMillis()));
         });
     }
 
@@ -126,7 +128,8 @@ public final class FixedViews {
     }
 
     /** Runs the search, and keeps the views that answered it. */
-    public CompletableFuture<Answer> open(Kind kind, String owner, Search search, AnswerStyle style, long keepAliveMillis) {
+    public CompletableFuture<Answer> open(
+            Kind kind, String owner, Search search, AnswerStyle style, long keepAliveMillis) {
         if (opening.incrementAndGet() + open.size() > MAX_OPEN) {
             opening.decrementAndGet();
             throw SluiceException.rejected("this node has " + MAX_OPEN
@@ -205,7 +208,8 @@ public final class FixedViews {
                     (earlier, reply) -> Stream.concat(
                                     earlier.stream(),
                                     new Decoder(reply)
-                                                    .list(in -> new Description(in.string(), in.string(), in.number(), in.number()))
+                                                    .list(in -> new Description(
+                                                            in.string(), in.string(), in.number(), in.number()))
                                                     .stream())
                             .toList());
         }

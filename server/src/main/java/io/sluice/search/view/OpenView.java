@@ -27,7 +27,7 @@ final class OpenView {
     final List<ShardRef> shards;
 
     private final String id;
-private final String owner;
+    private final String owner;
     private final Task task;
     private final Duration timeout;
     private final AnswerStyle style;
@@ -39,7 +39,7 @@ private final String owner;
 
     OpenView(String id, String owner, FixedViews.Kind kind, Answer first, long keepAliveMillis) {
         this.id = id;
-this.owner = owner;
+        this.owner = owner;
         this.kind = kind;
         this.shards =
                 first.gathered().sources().stream().map(Gathered.Source::pinned).toList();

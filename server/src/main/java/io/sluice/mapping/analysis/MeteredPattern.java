@@ -1,0 +1,179 @@
+package io.sluice.mapping.analysis;
+
+import io.sluice.error.SluiceException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/**
+ * A user's regular expression, in Java's syntax, whose work on a text is counted in <em>steps</em> and limited by the text's length.
+ * A text that needs more is a 400. No clock takes part, so a replay decides as the first run did. Thread-safe.
+ *
+ * <p>A step is a look at the text. A pattern can also backtrack without reading a character, as {@code (a?|b?){30}x} does at the
+ * end of a text, so an empty lookahead is put at each fork. It always matches, and the matcher asks for the text's length at each.
+ */
+public final class MeteredPattern {
+    private static final int MAX_LENGTH = 1_000;
+    private static final String PROBE = "(?=)";
+
+    /** Enough for a pattern that tries every stretch of a short text, and for a few hundred looks at each character of a long one. */
+    private static final int STEPS_PER_CHARACTER = 1_000;
+
+    private static final int MAX_STEPS = 50_000_000;
+
+    /** The matcher recurses as it goes, so this is what bounds its stack. */
+    private static final int MAX_STEPS_AT_ONE_PLACE = 100_000;
+
+    private static final long LARGE_STACK_BYTES = 128 << 20;
+
+    private static final Pattern SYNTAX = Pattern.compile("""
+            \\\\Q.*?(?:\\\\E|\\z) | \\\\[pPxNb]\\{[^}]*+} | \\\\c?. | (?<opens>\\[\\^?]?)
+            | \\(\\?(?<flags>[a-zA-Z-]*+)[):] | \\(\\?? | (?<repeats>(?:[?*+]|\\{[\\d,]++})[?+]?) | .""", Pattern.COMMENTS | Pattern.DOTALL);
+
+    private final String source;
+    private final Pattern pattern;
+
+    /** What is wrong with it is an {@link IllegalArgumentException}. */
+    public MeteredPattern(String source, int flags) {
+        if (source.length() > MAX_LENGTH)
+            throw new IllegalArgumentException("it has more than " + MAX_LENGTH + " characters");
+        this.source = source;
+        try {
+            Pattern plain = Pattern.compile(source, flags);
+            this.pattern = (flags & Pattern.LITERAL) != 0 ? plain : Pattern.compile(withProbes(source), flags);
+        } catch (PatternSyntaxException e) {
+            throw new IllegalArgumentException(e.getDescription(), e);
+        }
+    }
+
+    private static String withProbes(String source) {
+        StringBuilder out = new StringBuilder();
+        int classDepth = 0;
+        for (Matcher part = SYNTAX.matcher(source); part.find(); ) {
+            String text = part.group();
+            if (part.group("opens") != null) classDepth++;
+            if (classDepth > 0) {
+                if (text.equals("]")) classDepth--;
+                out.append(text);
+                continue;
+            }
+            if (part.group("flags") != null && part.group("flags").contains("x"))
+                throw new IllegalArgumentException("the flag for comments is not supported");
+            if (part.group("repeats") != null && text.matches(".*\\d{4}.*"))
+                throw new IllegalArgumentException("a count is over 999");
+            out.append(text.equals(")") || text.equals("|") ? PROBE : "")
+                    .append(text)
+                    .append(part.group("repeats") != null ? PROBE : "");
+        }
+        return out.toString();
+    }
+
+    public boolean matches(String text) {
+        return withEnoughStack(() -> matcher(new Meter(text)).matches());
+    }
+
+    /** The text from {@code start} to {@code end} became what lies from {@code newStart} to {@code newEnd}. */
+    record Edit(int start, int end, int newStart, int newEnd) {}
+
+    /** @param edits those that changed the length */
+    record Replaced(String text, List<Edit> edits) {}
+
+    /** Reads one as {@link Matcher#replaceAll} would. What is wrong with it is an {@link IllegalArgumentException}. */
+    Replacement replacement(String text) {
+        return Replacement.parse(text, pattern.matcher("").groupCount(), pattern.namedGroups());
+    }
+
+    /** A result over the given length is a 400. */
+    Replaced replace(String text, Replacement replacement, boolean all, int maxLength) {
+        return withEnoughStack(() -> {
+            Meter meter = new Meter(text);
+            Matcher match = matcher(meter);
+            StringBuilder out = new StringBuilder();
+            List<Edit> edits = new ArrayList<>();
+            int done = 0;
+            for (int at = 0; at <= text.length(); ) {
+                meter.leftHere = MAX_STEPS_AT_ONE_PLACE;
+                if (match.region(at, text.length()).lookingAt()) {
+                    int newStart = out.append(text, done, at).length();
+                    done = match.end();
+                    if (!replacement.appendTo(out, text, match, maxLength - (text.length() - done)))
+                        throw refusal("makes a text of " + text.length() + " characters longer than " + maxLength);
+                    if (out.length() - newStart != done - at) edits.add(new Edit(at, done, newStart, out.length()));
+                    if (!all) break;
+                }
+                at = done > at ? done : at + (at < text.length() ? Character.charCount(text.codePointAt(at)) : 1);
+            }
+            return new Replaced(
+                    done == 0 && out.isEmpty()
+                            ? text
+                            : out.append(text, done, text.length()).toString(),
+                    edits);
+        });
+    }
+
+    private Matcher matcher(Meter text) {
+        return pattern.matcher(text).useTransparentBounds(true).useAnchoringBounds(false);
+    }
+
+    /** Whether a thread's own stack is enough depends on what has been compiled so far, and must not decide the outcome. */
+    private <T> T withEnoughStack(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (StackOverflowError _) {
+            try {
+                return CompletableFuture.supplyAsync(
+                                work, Thread.ofPlatform().name("pattern").stackSize(LARGE_STACK_BYTES)::start)
+                        .join();
+            } catch (CompletionException e) {
+                throw e.getCause() instanceof SluiceException refusal ? refusal : e;
+            }
+        }
+    }
+
+    private SluiceException refusal(String complaint) {
+        return SluiceException.illegalArgument("the pattern [" + source + "] " + complaint);
+    }
+
+    private final class Meter implements CharSequence {
+        private final String text;
+        private long left;
+        private int leftHere = MAX_STEPS_AT_ONE_PLACE;
+
+        Meter(String text) {
+            this.text = text;
+            this.left = Math.min(MAX_STEPS, (text.length() + 1L) * STEPS_PER_CHARACTER);
+        }
+
+        private void step() {
+            if (--left < 0 || --leftHere < 0)
+                throw refusal("takes too many steps on a text of " + text.length() + " characters");
+        }
+
+        @Override
+        public int length() {
+            step();
+            return text.length();
+        }
+
+        @Override
+        public char charAt(int index) {
+            step();
+            return text.charAt(index);
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.subSequence(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+}

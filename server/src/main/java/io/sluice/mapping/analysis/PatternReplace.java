@@ -1,0 +1,100 @@
+package io.sluice.mapping.analysis;
+
+import io.sluice.json.JsonOptions;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.charfilter.BaseCharFilter;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.jspecify.annotations.Nullable;
+
+/** The two {@code pattern_replace} filters. Lucene's own take a bare {@link Pattern}, whose work cannot be limited. */
+record PatternReplace(MeteredPattern pattern, Replacement replacement, boolean all) {
+    /** How many times longer one character filter may make a text, beyond {@link #SLACK}. */
+    static final int GROWTH = 2;
+
+    private static final int SLACK = 256;
+
+    static PatternReplace read(JsonOptions options, boolean all) {
+        MeteredPattern pattern;
+        try {
+            pattern = new MeteredPattern(options.requireText("pattern"), flags(options));
+        } catch (IllegalArgumentException e) {
+            throw options.error("has an invalid [pattern]: " + e.getMessage());
+        }
+        try {
+            return new PatternReplace(pattern, pattern.replacement(options.text("replacement", "")), all);
+        } catch (IllegalArgumentException e) {
+            throw options.error("has an invalid [replacement]: " + e.getMessage());
+        }
+    }
+
+    private static int flags(JsonOptions options) {
+        int flags = 0;
+        for (String name : options.text("flags", "").toUpperCase(Locale.ROOT).split("\\|", -1)) {
+            flags |= switch (name.strip()) {
+                case "" -> 0;
+                case "CASE_INSENSITIVE" -> Pattern.CASE_INSENSITIVE;
+                case "MULTILINE" -> Pattern.MULTILINE;
+                case "DOTALL" -> Pattern.DOTALL;
+                case "UNICODE_CASE" -> Pattern.UNICODE_CASE;
+                case "UNIX_LINES" -> Pattern.UNIX_LINES;
+                case "LITERAL" -> Pattern.LITERAL;
+                case "UNICODE_CHAR_CLASS", "UNICODE_CHARACTER_CLASS" -> Pattern.UNICODE_CHARACTER_CLASS;
+                default -> throw options.error("does not support the flag [" + name + "]");
+            };
+        }
+        return flags;
+    }
+
+    TokenStream inTokens(TokenStream tokens) {
+        return new TokenFilter(tokens) {
+            private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+
+            @Override
+            public boolean incrementToken() throws IOException {
+                if (!input.incrementToken()) return false;
+                // No factor, so that a chain of these cannot multiply a token's length.
+                String replaced = pattern.replace(term.toString(), replacement, all, term.length() + SLACK)
+                        .text();
+                term.setEmpty().append(replaced);
+                return true;
+            }
+        };
+    }
+
+    Reader inText(Reader text) {
+        return new BaseCharFilter(text) {
+            private @Nullable Reader replaced;
+
+            @Override
+            public int read(char[] buffer, int offset, int length) throws IOException {
+                if (replaced == null) replaced = new StringReader(replaceAll());
+                return replaced.read(buffer, offset, length);
+            }
+
+            // What a replacement adds counts as the last character of what it replaced.
+            private String replaceAll() throws IOException {
+                String whole = input.readAllAsString();
+                MeteredPattern.Replaced result =
+                        pattern.replace(whole, replacement, all, GROWTH * whole.length() + SLACK);
+                for (MeteredPattern.Edit edit : result.edits()) {
+                    int grown = edit.newStart() + edit.end() - edit.start();
+                    if (edit.newEnd() < grown) addOffCorrectMap(edit.newEnd(), edit.end() - edit.newEnd());
+                    for (int added = grown; added < edit.newEnd(); added++)
+                        addOffCorrectMap(added, edit.end() - added - 1);
+                }
+                return result.text();
+            }
+
+            @Override
+            protected int correct(int offset) {
+                return Math.max(0, super.correct(offset));
+            }
+        };
+    }
+}

@@ -1,0 +1,79 @@
+package io.sluice.query;
+
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedTerms;
+import java.util.Locale;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.RegexpQuery;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
+
+/** Lucene's regular expressions. They run as automata, in time that no term can stretch, so only building one needs a limit. */
+final class Regexps {
+    private static final int MAX_LENGTH = 1_000;
+
+    /** Lucene writes every counted repeat out before it checks any limit, and joining optional parts takes the square of this. */
+    private static final int MAX_PARTS = 1_000;
+
+    private Regexps() {}
+
+    static Query compile(MappedField field, String pattern, int syntax, boolean ignoreCase) {
+        MappedTerms terms = Patterns.terms(field, "regexp");
+        if (pattern.length() > MAX_LENGTH)
+            throw new IllegalArgumentException("a pattern may have at most " + MAX_LENGTH + " characters");
+        String normalized = terms.term(QueryString.requireFewGroups(pattern)).utf8ToString();
+        int matching = ignoreCase ? RegExp.CASE_INSENSITIVE : 0;
+        if (parts(new RegExp(normalized, syntax, matching)) > MAX_PARTS)
+            throw new IllegalArgumentException(
+                    "the pattern has more than " + MAX_PARTS + " parts once its repeats are written out");
+        return new RegexpQuery(
+                new Term(field.name(), normalized),
+                syntax,
+                matching,
+                RegexpQuery.DEFAULT_PROVIDER,
+                Operations.DEFAULT_DETERMINIZE_WORK_LIMIT,
+                terms.rewriteMethod());
+    }
+
+    /** The operators that {@code flags} turn on. OpenSearch's Java builders send their bits in {@code flags_value}. */
+    @SuppressWarnings("deprecation")
+    static int syntax(JsonOptions options) {
+        int named = 0;
+        for (String flag : options.text("flags", "ALL").toUpperCase(Locale.ROOT).split("\\|", -1)) {
+            named |= switch (flag.strip()) {
+                case "ALL", "" -> RegExp.ALL;
+                case "NONE" -> RegExp.NONE;
+                case "ANYSTRING" -> RegExp.ANYSTRING;
+                case "COMPLEMENT" -> RegExp.DEPRECATED_COMPLEMENT;
+                case "EMPTY" -> RegExp.EMPTY;
+                case "INTERSECTION" -> RegExp.INTERSECTION;
+                case "INTERVAL" -> RegExp.INTERVAL;
+                default -> throw options.invalid("flags", "must name known flags");
+            };
+        }
+        return options.integer("flags_value", named, 0, Integer.MAX_VALUE)
+                & (RegExp.ALL | RegExp.DEPRECATED_COMPLEMENT);
+    }
+
+    /** About how many states its automaton has before it is made deterministic. */
+    @SuppressWarnings("deprecation")
+    private static double parts(RegExp pattern) {
+        return switch (pattern.kind) {
+            case REGEXP_UNION, REGEXP_CONCATENATION -> parts(pattern.exp1) + parts(pattern.exp2);
+            case REGEXP_INTERSECTION -> (parts(pattern.exp1) + 1) * (parts(pattern.exp2) + 1);
+            case REGEXP_OPTIONAL, REGEXP_REPEAT, REGEXP_COMPLEMENT -> parts(pattern.exp1);
+            // It is made deterministic on the spot, which can double the states for each part.
+            case REGEXP_DEPRECATED_COMPLEMENT ->
+                pattern.exp1.kind == RegExp.Kind.REGEXP_STRING
+                        ? parts(pattern.exp1) + 2
+                        : Math.min(Math.pow(2, parts(pattern.exp1)), MAX_PARTS / 4.0) + parts(pattern.exp1);
+            case REGEXP_REPEAT_MIN -> parts(pattern.exp1) * (pattern.min + 1.0);
+            case REGEXP_REPEAT_MINMAX -> parts(pattern.exp1) * Math.max(1, pattern.max);
+            case REGEXP_STRING -> Math.max(1, pattern.s.length());
+            case REGEXP_INTERVAL -> 30.0 + pattern.digits;
+            default -> 1;
+        };
+    }
+}
