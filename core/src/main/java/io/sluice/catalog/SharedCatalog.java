@@ -1,6 +1,8 @@
 package io.sluice.catalog;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
@@ -61,10 +63,7 @@ public final class SharedCatalog implements CatalogService {
         this.retirement = retirement;
         transport.register(
                 CHANGED,
-                (_, request) -> fibers.supply(() -> {
-                    stored.learn(CatalogDelta.fromBytes(request));
-                    return new byte[0];
-                }));
+                (_, request) -> fibers.supply(() -> new Encoder().flag(learn(request)).toBytes()));
     }
 
     @Override
@@ -129,6 +128,16 @@ public final class SharedCatalog implements CatalogService {
         stored.onChange(listener);
     }
 
+    /** It may have to read the changes before this one from the store. */
+    private boolean learn(byte[] delta) {
+        try {
+            stored.learn(fibers.call(() -> CatalogDelta.fromBytes(delta)));
+            return true;
+        } catch (SluiceException _) {
+            return false;
+        }
+    }
+
     private Change apply(UnaryOperator<Catalog> change) {
         CatalogDelta delta = stored.store(change);
         if (lastTold == null || !lastTold.isOf(delta)) lastTold = new Telling(delta, fibers.supply(() -> tell(delta)));
@@ -140,7 +149,8 @@ public final class SharedCatalog implements CatalogService {
         Audience nodes = audience.get();
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
         fibers.waitFor(Broadcast.call(transport, nodes.absent(), CHANGED, message), ABSENT_PATIENCE_MILLIS);
-        return new Change(fibers.await(live).size() == nodes.live().size());
+        long learned = fibers.await(live).values().stream().filter(reply -> new Decoder(reply).flag()).count();
+        return new Change(learned == nodes.live().size());
     }
 
     /** What callers do next may take long, and must not hold up the protocol. */

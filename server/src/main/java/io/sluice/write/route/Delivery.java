@@ -65,6 +65,11 @@ final class Delivery {
         return reply;
     }
 
+    /** Whether an attempt went unanswered. */
+    synchronized boolean wasInDoubt() {
+        return inDoubt;
+    }
+
     long remainingMillis() {
         return patience.remainingMillis(patience.limit());
     }

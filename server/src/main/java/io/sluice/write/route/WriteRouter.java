@@ -50,6 +50,7 @@ public final class WriteRouter implements AutoCloseable {
     private static final int ANSWER_COPIES = 2;
 
     private final Courier courier;
+    private final DoubtfulRefusals doubtful;
     private final LongAdder rejected = new LongAdder();
     private final Clock clock;
     private final Stamps stamps;
@@ -84,6 +85,7 @@ public final class WriteRouter implements AutoCloseable {
         stamps = new Stamps(scheduler.uniqueNumber());
         courier = new Courier(catalog, cluster, transport, scheduler);
         catalog.onChange(next -> stamps.forget(shard -> next.byUuid(shard.indexUuid()) == null));
+        doubtful = new DoubtfulRefusals(new Schemas(catalog));
     }
 
     /** As below, for a caller that has not counted the items' memory. It fails, with a 429, only if none was sent. */
@@ -242,7 +244,7 @@ public final class WriteRouter implements AutoCloseable {
             CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
                 if (stamp != null) stamps.finish(first.shard(), stamp);
                 if (reply instanceof ShardReply.Done done) {
-                    take(done, stamp != null);
+                    take(done, stamp != null, delivery.wasInDoubt());
                 } else {
                     failRest(batch.size(), (SluiceException) failure);
                 }
@@ -254,7 +256,7 @@ public final class WriteRouter implements AutoCloseable {
                     : send(Delivery.Patience.from(clock, hold, MAX_WAIT), next -> courier.deliver(List.of(next))));
         }
 
-        private void take(ShardReply.Done done, boolean wrote) {
+        private void take(ShardReply.Done done, boolean wrote, boolean inDoubt) {
             maxSeqNo = done.maxSeqNo();
             long bytes =
                     done.outcomes().stream().mapToLong(Outcome::contentBytes).sum();
@@ -263,7 +265,10 @@ public final class WriteRouter implements AutoCloseable {
             if (!room && wrote) memory.force((1 + ANSWER_COPIES) * bytes);
             if (room || wrote) {
                 outcomeBytes += bytes;
-                for (Outcome outcome : done.outcomes()) outcomes[positions.get(answered++)] = outcome;
+                for (Outcome outcome : done.outcomes()) {
+                    int position = positions.get(answered++);
+                    outcomes[position] = inDoubt ? doubtful.amend(items.get(position), outcome) : outcome;
+                }
             }
             if (!room) failRest(0, memory.refusal());
             else if (done.outcomes().getLast() instanceof Outcome.Failed last && last.isRefusal())
