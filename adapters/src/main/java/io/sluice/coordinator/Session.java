@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Session implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(4);
 
-    private static final String NODES = "/sluice/nodes";
+    static final String NODES = "/sluice/nodes";
     private static final String ELECTION = "/sluice/election";
 
     private final CuratorFramework client;

@@ -4,6 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Encoder;
 import io.sluice.binary.Formats;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.TestSettings;
@@ -16,6 +17,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryOneTime;
+import org.apache.zookeeper.CreateMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -99,6 +104,39 @@ class KeptBucketIT {
                         .succeeded()
                         .output())
                 .contains("2 shards", "No damage");
+    }
+
+    /** The release took the document with {@code dynamic: false}, then a strict mapping with {@code size} as a long, and was killed. */
+    @Test
+    void keepsAnUnpublishedWriteThatTheNewestMappingRefuses() throws IOException {
+        String source = "{\"title\":\"red shoes\",\"size\":\"large\",\"colour\":\"red\"}";
+        replaceBucket(KeptBucket.load("0.1.0-stricter-mapping"));
+        cluster.start("node-1");
+        cluster.awaitGreen();
+        assertThat(cluster.get("/items/_search?q=title:shoes").ok().findValue("_source"))
+                .hasToString(source);
+        assertThat(cluster.call("PUT", "/items/_doc/2", source).status()).isEqualTo(400);
+    }
+
+    @Test
+    void isLeftAloneWhileANodeOfTheReleaseIsRunning() throws Exception {
+        KeptBucket kept = KeptBucket.load();
+        replaceBucket(kept);
+        byte[] entry = new Encoder().number(1).toBytes();
+        String coordinator = cluster.url("coordinator-1").replaceFirst(".*//", "");
+        try (CuratorFramework old = CuratorFrameworkFactory.newClient(coordinator, new RetryOneTime(100))) {
+            old.start();
+            old.create()
+                    .creatingParentsIfNeeded()
+                    .withMode(CreateMode.EPHEMERAL)
+                    .forPath("/sluice/nodes/old", entry);
+            var node = cluster.launcher().launch("node-1");
+            eventually(() -> assertThat(node.logTail(3)).contains("the nodes [old] run an older release"));
+            eventually(() -> assertThat(node.process()).isEmpty());
+        }
+        try (S3BlobStore store = store()) {
+            assertThat(KeptBucket.download(store)).usingRecursiveComparison().isEqualTo(kept);
+        }
     }
 
     @Test

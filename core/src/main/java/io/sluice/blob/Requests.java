@@ -171,16 +171,21 @@ public final class Requests {
 
     /** Every key under the prefix. The list may be out of date. */
     public List<String> list(String prefix) {
-        List<String> keys = new ArrayList<>();
+        return entries(prefix).stream().map(BlobStore.Entry::key).toList();
+    }
+
+    /** The same, with each object's length. */
+    public List<BlobStore.Entry> entries(String prefix) {
+        List<BlobStore.Entry> entries = new ArrayList<>();
         String continuation = null;
         do {
             String from = continuation;
             BlobStore.Page page =
                     sender.send(new Errand(Errand.Verb.LIST, prefix, 0), store -> store.list(prefix, from));
-            page.entries().forEach(entry -> keys.add(entry.key()));
+            entries.addAll(page.entries());
             continuation = page.continuation();
         } while (continuation != null);
-        return keys;
+        return entries;
     }
 
     public List<Upload> unfinishedUploads() {

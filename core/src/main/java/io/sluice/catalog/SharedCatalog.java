@@ -63,7 +63,8 @@ public final class SharedCatalog implements CatalogService {
         this.retirement = retirement;
         transport.register(
                 CHANGED,
-                (_, request) -> fibers.supply(() -> new Encoder().flag(learn(request)).toBytes()));
+                (_, request) ->
+                        fibers.supply(() -> new Encoder().flag(learn(request)).toBytes()));
     }
 
     @Override
@@ -149,7 +150,9 @@ public final class SharedCatalog implements CatalogService {
         Audience nodes = audience.get();
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
         fibers.waitFor(Broadcast.call(transport, nodes.absent(), CHANGED, message), ABSENT_PATIENCE_MILLIS);
-        long learned = fibers.await(live).values().stream().filter(reply -> new Decoder(reply).flag()).count();
+        long learned = fibers.await(live).values().stream()
+                .filter(reply -> new Decoder(reply).flag())
+                .count();
         return new Change(learned == nodes.live().size());
     }
 

@@ -16,11 +16,15 @@ import java.util.zip.ZipOutputStream;
 
 /** Every object of a small bucket, as a release wrote it. {@link KeptBucketIT} says what is in it, and how to write one. */
 public record KeptBucket(NavigableMap<String, byte[]> objects) {
-    private static final Path FILE = Path.of("core/src/test/resources/kept-buckets/0.1.0.zip");
+    private static final Path FOLDER = Path.of("core/src/test/resources/kept-buckets");
 
     public static KeptBucket load() throws IOException {
+        return load("0.1.0");
+    }
+
+    static KeptBucket load(String name) throws IOException {
         NavigableMap<String, byte[]> objects = new TreeMap<>();
-        try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(FILE))) {
+        try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(FOLDER.resolve(name + ".zip")))) {
             for (ZipEntry entry; (entry = zip.getNextEntry()) != null; )
                 objects.put(entry.getName(), zip.readAllBytes());
         }

@@ -37,7 +37,7 @@ public final class SimBucket {
         observer = next;
     }
 
-    SortedMap<String, Blob> objects() {
+    public SortedMap<String, Blob> objects() {
         return objects;
     }
 

@@ -2,6 +2,7 @@ package io.sluice.sim;
 
 import io.sluice.blob.Bucket;
 import io.sluice.catalog.BucketCatalog;
+import io.sluice.catalog.DefinitionCleanup;
 import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
@@ -136,11 +137,13 @@ final class LuceneNode implements Machine {
             fibers.start(stored::keepFresh);
             ready = true;
             Janitor janitor = new Janitor(context);
+            DefinitionCleanup definitions = new DefinitionCleanup(fibers, bucket, catalog);
             while (name.endsWith("1")) {
                 fibers.sleep(GRACE_MILLIS);
                 List<ShardId> deleted = catalog.current().deleted();
                 if (!deleted.isEmpty()) fibers.waitFor(catalog.retire(deleted), Fibers.FOREVER);
                 janitor.sweep(shard -> catalog.current().byUuid(shard.indexUuid()) != null);
+                definitions.sweep();
             }
         }
 

@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.GiveUp;
@@ -11,10 +12,12 @@ import io.sluice.probe.StartCheck;
 import io.sluice.runtime.Fibers;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes sure that a starting node's bucket is its cluster's, and that the store is fit for use. For fibers only. */
-record BucketOpener(Fibers fibers, Bucket bucket, ShardDisk disk, Supplier<@Nullable String> runningCluster) {
+record BucketOpener(
+        Fibers fibers, Bucket bucket, ShardDisk disk, Supplier<@Nullable String> runningCluster, FormatGate formats) {
     /** Waits for a store that is down, and throws for the wrong bucket or an unfit store. */
     BucketCatalog open() {
         String onDisk = fibers.call(() -> Optional.ofNullable(disk.cluster())).orElse(null);
@@ -26,6 +29,7 @@ record BucketOpener(Fibers fibers, Bucket bucket, ShardDisk disk, Supplier<@Null
             // Those nodes may have started at the same time as this one, on this bucket.
             if (running != null && !hasCatalog())
                 throw new IllegalStateException(ClusterClaims.mixUp(running, "is empty"));
+            formats.pass(false);
             // Nodes that race to create the catalog rely on the store's conditions.
             StartCheck.run(fibers, bucket);
             return new BucketCatalog(fibers, bucket);
@@ -34,7 +38,10 @@ record BucketOpener(Fibers fibers, Bucket bucket, ShardDisk disk, Supplier<@Null
         BucketCatalog catalog = new BucketCatalog(fibers, bucket);
         String inBucket = catalog.current().clusterUuid();
         if (onDisk != null && !onDisk.equals(inBucket)) throw notTheDisks(onDisk, "holds cluster " + inBucket);
+        boolean outdated = catalog.format() < Formats.CURRENT;
+        if (outdated) formats.pass(true);
         StartCheck.run(fibers, bucket);
+        if (outdated) catalog.update(UnaryOperator.identity());
         return catalog;
     }
 

@@ -15,6 +15,7 @@ import io.sluice.cluster.Layout;
 import io.sluice.control.ClusterNode;
 import io.sluice.control.ClusterSettings;
 import io.sluice.coordinator.ClusterClaims;
+import io.sluice.coordinator.NodeFormats;
 import io.sluice.http.Vertxes;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
@@ -126,7 +127,11 @@ final class Node {
                         meters),
                 Bucket.PART_BYTES);
         BucketCatalog storedCatalog = fibers.supply(new BucketOpener(
-                        fibers, bucket, disk, () -> ClusterClaims.peek(options.coordinators, security))::open)
+                        fibers,
+                        bucket,
+                        disk,
+                        () -> ClusterClaims.peek(options.coordinators, security),
+                        new FormatGate(fibers, () -> NodeFormats.read(options.coordinators, security)))::open)
                 .join();
 
         AddressBook addresses = new AddressBook();

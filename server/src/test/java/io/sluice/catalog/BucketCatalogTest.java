@@ -3,8 +3,12 @@ package io.sluice.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.blob.Bucket;
+import io.sluice.error.SluiceException;
+import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
+import io.sluice.json.Json;
 import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
@@ -17,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +29,7 @@ final class BucketCatalogTest {
     private static final int NODES = 3;
     private static final int CHANGES = 10;
 
+    private int uuids;
     private final SimBucket objects = new SimBucket();
     private final SimStore.Faults faults = new SimStore.Faults();
     private final Map<String, Transport.Handler> handlers = new HashMap<>();
@@ -116,6 +122,7 @@ final class BucketCatalogTest {
         SimFibers fibers = new SimFibers(world);
         CompletableFuture<BucketCatalog> opening = fibers.supply(() -> open(world, fibers, objects));
         world.runFor(1_000);
+        assertThat(world.runUntil(opening::isDone, 120_000)).isTrue();
         fibers.start(opening.join()::keepFresh);
         Transport transport = new Transport() {
             @Override
@@ -151,6 +158,82 @@ final class BucketCatalogTest {
         fibers.start(() -> catalog.update(append(later)));
         world.runFor(1_000);
         assertThat(read(world, objects).deleted()).containsExactly(later);
+    }
+
+    @Test
+    void changesThatWaitTogetherAreStoredTogetherAndRefusedAlone() {
+        World world = new World(1);
+        SharedCatalog catalog = share(world, "running", List.of("other"));
+        SharedCatalog other = share(world, "other", List.of());
+        List<CompletableFuture<CatalogService.Change>> changes = IntStream.range(0, 300)
+                .mapToObj(number -> catalog.update(
+                        number == 7
+                                ? _ -> {
+                                    throw SluiceException.illegalArgument("no");
+                                }
+                                : create("i" + number)))
+                .toList();
+        world.runFor(5_000);
+
+        assertThat(changes).allMatch(CompletableFuture::isDone);
+        assertThat(changes)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .containsExactly(changes.get(7));
+        assertThat(catalog.current().indices()).hasSize(299);
+        assertThat(catalog.current().version()).isLessThanOrEqualTo(2);
+        assertThat(other.current()).isEqualTo(catalog.current()).isEqualTo(read(world, objects));
+        assertThat(objects.objects().get(Keys.CATALOG).bytes().length)
+                .as("it holds no mapping")
+                .isLessThan(299 * 50);
+    }
+
+    @Test
+    void aNodeThatMissedAChangeReadsItWhenToldOfTheNext() {
+        World world = new World(1);
+        SharedCatalog silent = share(world, "silent", List.of());
+        SharedCatalog running = share(world, "running", List.of("other"));
+        SharedCatalog other = share(world, "other", List.of());
+        for (SharedCatalog changer : List.of(silent, running)) {
+            var _ = changer.update(create("i" + world.now()));
+            world.runFor(1_500);
+        }
+        assertThat(other.current().indices())
+                .hasSize(2)
+                .isEqualTo(running.current().indices());
+    }
+
+    /** The janitor has no patience here, so only the fence keeps it from a change that is between its two writes. */
+    @Test
+    void cleanupTakesTheUploadsOfLostRacesAndNeverOneThatWins() {
+        for (int seed = 0; seed < 40; seed++) {
+            World world = new World(seed);
+            objects.objects().clear();
+            faults.rate = 0.05;
+            List<SharedCatalog> nodes = List.of(share(world, "a", List.of()), share(world, "b", List.of()));
+            SimFibers fibers = new SimFibers(world);
+            SimStore store = new SimStore(world, objects, fibers, faults);
+            DefinitionCleanup cleanup = new DefinitionCleanup(
+                    fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), share(world, "c", List.of()));
+            fibers.start(() -> {
+                while (true) cleanup.sweep();
+            });
+            for (int round = 0; round < 10; round++) {
+                for (SharedCatalog node : nodes) node.update(create("i" + round));
+                world.runFor(2_000);
+            }
+            faults.rate = 0;
+            world.runFor(120_000);
+            assertThat(objects.objects().keySet().stream().filter(key -> key.startsWith(Keys.DEFINITIONS)))
+                    .as("seed %d", seed)
+                    .hasSameSizeAs(read(world, objects).indices().values());
+        }
+    }
+
+    private UnaryOperator<Catalog> create(String name) {
+        ObjectNode mappings = Json.object().put("_meta", "x".repeat(1_000));
+        IndexMetadata index =
+                new IndexMetadata(name, "u" + uuids++, 0, 1, 0, 1_000, Json.object(), mappings, 1, Json.object());
+        return old -> old.indices().containsKey(name) ? old : old.with(index);
     }
 
     private BucketCatalog open(World world, SimFibers fibers, SimBucket shared) {

@@ -3,10 +3,12 @@ package io.sluice.replication.cleanup;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
@@ -34,6 +36,8 @@ import org.slf4j.LoggerFactory;
 /** Removes the packs and logs of dead writers, and the objects of deleted shards. Heads, seals and owners stay. */
 public final class Janitor {
     private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
+    /** A slot with a record is longer. */
+    private static final int SEAL_BYTES = LogSlot.SEAL.encode().length;
 
     private final NodeContext node;
     private final Requests requests;
@@ -77,13 +81,14 @@ public final class Janitor {
 
     private void sweepWriters() {
         SortedMap<String, List<String>> keysByWriter = new TreeMap<>();
-        for (String key : requests.list(Keys.WRITERS)) {
-            Keys.WriterKey parsed = Keys.parseWriterKey(key);
-            if (parsed != null)
+        for (BlobStore.Entry object : requests.entries(Keys.WRITERS)) {
+            Keys.WriterKey parsed = Keys.parseWriterKey(object.key());
+            if (parsed != null && !isPermanent(parsed, object.length()))
                 keysByWriter
                         .computeIfAbsent(parsed.writer(), _ -> new ArrayList<>())
-                        .add(key);
+                        .add(object.key());
         }
+        finished.keySet().retainAll(keysByWriter.keySet());
         Set<String> notRunning = notRunning(keysByWriter.keySet().stream()
                 .filter(writer -> !finished.containsKey(writer))
                 .toList());
@@ -97,12 +102,15 @@ public final class Janitor {
             }
             Long sealSlot = finished.get(writer);
             if (sealSlot == null) return;
-            keys.stream()
-                    .filter(key -> !key.equals(Keys.head(writer)) && !key.equals(Keys.log(writer, sealSlot)))
-                    .forEach(garbage::add);
+            keys.stream().filter(key -> !key.equals(Keys.log(writer, sealSlot))).forEach(garbage::add);
         });
         suspects = notRunning;
         requests.delete(garbage);
+    }
+
+    /** Every writer that ever ran has left these, so the listing alone must tell them from what is worth a look. */
+    private static boolean isPermanent(Keys.WriterKey key, long length) {
+        return key.kind() == Keys.Kind.HEAD || (key.kind() == Keys.Kind.LOG && length == SEAL_BYTES);
     }
 
     private Set<String> notRunning(List<String> writers) {

@@ -15,19 +15,22 @@ record DoubtfulRefusals(Schemas schemas) {
     /** The outcome to report for a write that had such an attempt. */
     Outcome amend(WriteRouter.Item item, Outcome outcome) {
         if (outcome instanceof Outcome.Written || !bringsFields(item)) return outcome;
-        return new Outcome.Failed(Delivery.unavailable("the write was not saved, but an attempt at it that got no answer"
-                + " may have added its new fields to the mapping. Send it again"));
+        return new Outcome.Failed(
+                Delivery.unavailable("the write was not saved, but an attempt at it that got no answer"
+                        + " may have added its new fields to the mapping. Send it again"));
     }
 
     private boolean bringsFields(WriteRouter.Item item) {
         Stream<byte[]> sources = switch (item.operation().action()) {
             case Operation.Index index -> Stream.of(index.source());
-            case Operation.Update update -> Stream.concat(Stream.of(update.changes()), Stream.ofNullable(update.upsert()));
+            case Operation.Update update ->
+                Stream.concat(Stream.of(update.changes()), Stream.ofNullable(update.upsert()));
             case Operation.Delete _, Operation.Get _ -> Stream.empty();
         };
         return sources.anyMatch(source -> {
             try {
-                return DocumentParser.parse(schemas.of(item.index()), item.operation().id(), source)
+                return DocumentParser.parse(
+                                schemas.of(item.index()), item.operation().id(), source)
                         instanceof ParsedDocument.NeedsMapping;
             } catch (RuntimeException _) {
                 return false;

@@ -6,6 +6,7 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
+import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;

@@ -1,0 +1,47 @@
+package io.sluice.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
+import io.sluice.replication.cleanup.Janitor;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A new controller's cleanup costs what there is to delete, and not what has ever run. */
+final class JanitorTest {
+    private final World world = new World(1);
+    private final SimBucket bucket = new SimBucket();
+
+    @Test
+    void writersThatLeftOnlyAHeadAndASealAreNotRead() {
+        for (int number = 0; number < 2_000; number++) deadWriter("gone-" + number);
+        deadWriter("last-1");
+        String pack = Keys.pack("last-1", 0);
+        bucket.put(pack, new byte[100], BlobStore.Condition.NONE);
+        List<SimNode> nodes = new ArrayList<>();
+        SimNode.Run run = new SimNode(
+                        world,
+                        "node",
+                        new SimNode.Settings(1_000, 5_000, 1 << 20, 1 << 20, 1 << 20),
+                        bucket,
+                        new SimNetwork(world),
+                        new Promises(world, bucket, nodes, List.of()),
+                        _ -> false)
+                .run();
+
+        // At the node's share of 30 requests a second, reading every head would take over a minute.
+        run.fibers.start(() -> new Janitor(run.context).sweep(_ -> true));
+        assertThat(world.runUntil(() -> !bucket.objects().containsKey(pack), 5_000))
+                .isTrue();
+        assertThat(bucket.objects()).hasSize(2 * 2_001);
+    }
+
+    private void deadWriter(String writer) {
+        bucket.put(Keys.head(writer), Head.empty(writer).seal(0).encode(), BlobStore.Condition.NONE);
+        bucket.put(Keys.log(writer, 0), LogSlot.SEAL.encode(), BlobStore.Condition.NONE);
+    }
+}
