@@ -62,7 +62,7 @@ public final class SearchService implements AutoCloseable {
         MemoryShares memory = MemoryShares.ofThisProcess();
         this.bodies = new SearchBodies(memory.bodies());
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
-        Peers peers = new Peers(cluster, transport, local, this::afterOneTick, meters);
+        Peers peers = new Peers(cluster, transport, local, this::afterOneTick, System::nanoTime, meters);
         CopyChooser chooser = new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
         this.schemas = schemas;
         this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, lanes.costly());

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** The real {@link Planner} over fake nodes, on a clock that the test moves. Every layout is checked as it appears. */
-final class PlannedCluster {
+public final class PlannedCluster {
     static final double CAP_PER_NODE = 10;
     private static final long STEP_MILLIS = 100;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -51,18 +51,18 @@ final class PlannedCluster {
     private long nowMillis;
     private long epoch;
 
-    PlannedCluster(int nodes, int zones) {
+    public PlannedCluster(int nodes, int zones) {
         this.zones = zones;
         this.cap = nodes * CAP_PER_NODE;
         elect(name(0), Layout.NONE);
         for (int i = 0; i < nodes; i++) start(name(i));
     }
 
-    static String name(int number) {
+    public static String name(int number) {
         return "n%04d".formatted(number);
     }
 
-    Layout layout() {
+    public Layout layout() {
         return layout;
     }
 
@@ -72,7 +72,7 @@ final class PlannedCluster {
         running.keySet().forEach(this::announce);
     }
 
-    PlannedCluster index(String uuid, int shards, int replicas) {
+    public PlannedCluster index(String uuid, int shards, int replicas) {
         for (int i = 0; i < shards; i++) catalog.put(new ShardId(uuid, i), replicas);
         planner.onCatalog(catalog);
         return settle();
@@ -93,7 +93,7 @@ final class PlannedCluster {
         announce(name);
     }
 
-    void kill(String name) {
+    public void kill(String name) {
         running.remove(name);
         planner.onGone(name, nowMillis);
     }
@@ -138,7 +138,7 @@ final class PlannedCluster {
     }
 
     /** Returns whether any assignment changed. */
-    boolean step() {
+    public boolean step() {
         nowMillis += STEP_MILLIS;
         long start = THREADS.getCurrentThreadCpuTime();
         LayoutDelta delta = planner.plan(nowMillis);

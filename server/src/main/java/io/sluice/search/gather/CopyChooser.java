@@ -60,7 +60,7 @@ public final class CopyChooser {
         Layout.Assignment assignment = layout.shards().get(shard.id());
         if (assignment == null) return null;
         Preference preference = search.preference();
-        long now = System.nanoTime();
+        long now = peers.now();
         PrimaryUse primaryUse = PrimaryUse.of(assignment, preference);
         // A writer that is slow with searches has no time to spare, and its writes come first.
         if (primaryUse != PrimaryUse.AS_PREFERRED
@@ -98,7 +98,7 @@ public final class CopyChooser {
     /** It must be much quicker. When every node is behind, passing searches around only adds to the work. */
     private @Nullable Choice quickerReplica(
             Target target, Search search, Layout layout, Layout.Assignment assignment, long delayNanos) {
-        long now = System.nanoTime();
+        long now = peers.now();
         Peer quickest = null;
         double leastWait = delayNanos / 2.0;
         boolean replicasOnly = PrimaryUse.of(assignment, search.preference()) == PrimaryUse.AS_PREFERRED;

@@ -183,7 +183,7 @@ final class FanOut {
                 return new Target(target.shard(), target.misses(), true);
             // A stricter limit than the usual one says nothing about other searches.
             if (refusal.cause() != Cause.BEHIND_TOKEN && search.task().maxAgeMillis() >= Freshness.LIMIT_MILLIS)
-                peer.refused(target.shard().id(), System.nanoTime());
+                peer.refused(target.shard().id(), peers.now());
             return target.missed(new Miss(
                     peer.name, refusal.cause() == Cause.NOT_READY ? Why.NOT_READY : Why.REFUSED, refusal.reason()));
         }

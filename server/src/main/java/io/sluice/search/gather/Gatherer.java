@@ -96,7 +96,7 @@ public final class Gatherer {
     private final class Run {
         private final Search search;
         private final CompletableFuture<Gathered> result = new CompletableFuture<>();
-        private final long startNanos = System.nanoTime();
+        private final long startNanos = peers.now();
         private final long deadlineNanos;
         private volatile boolean lastTry;
         private volatile boolean fullCounts;
@@ -155,14 +155,14 @@ public final class Gatherer {
                     && !search.preference().exact()
                     && !search.allowPartial()
                     && !result.isDone()
-                    && System.nanoTime() - startNanos < Math.min(PATIENCE_NANOS, deadlineNanos - startNanos)
+                    && peers.now() - startNanos < Math.min(PATIENCE_NANOS, deadlineNanos - startNanos)
                     && failed.stream().allMatch(Target::mayComeSoon);
         }
 
         private void startOver(Throwable failure) {
             boolean pointless = failure instanceof SluiceException known
                     && (known.status() == 400 || known.status() == 413 || known.status() == 429);
-            if (lastTry || pointless || result.isDone() || System.nanoTime() - deadlineNanos >= 0) {
+            if (lastTry || pointless || result.isDone() || peers.now() - deadlineNanos >= 0) {
                 result.completeExceptionally(failure);
                 return;
             }

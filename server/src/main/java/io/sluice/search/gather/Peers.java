@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Every node that this one searches on, itself included, and the calls under way to them. Any thread may call it. */
@@ -47,6 +48,7 @@ public final class Peers {
 
     private final ClusterView cluster;
     private final Transport transport;
+    private final LongSupplier nanos;
     private final Peer self;
     private final Ticker ticker;
     private final Counter extraCalls;
@@ -56,13 +58,18 @@ public final class Peers {
 
     /** The executor runs its tasks one {@link #TICK} later. */
     public Peers(
-            ClusterView cluster, Transport transport, ShardSearcher local, Executor nextTick, MeterRegistry meters) {
+            ClusterView cluster, Transport transport, ShardSearcher local, Executor nextTick, LongSupplier nanos, MeterRegistry meters) {
+        this.nanos = nanos;
         this.ticker = new Ticker(nextTick, this::checkCalls, () -> !calls.isEmpty());
         this.extraCalls = meters.counter("sluice.search.extra.calls");
         this.cluster = cluster;
         this.transport = transport;
-        this.self = new Peer(cluster.localNode(), local, System.nanoTime());
+        this.self = new Peer(cluster.localNode(), local, now());
         cluster.onChange(layout -> others.keySet().retainAll(layout.nodes().keySet()));
+    }
+
+    long now() {
+        return nanos.getAsLong();
     }
 
     Peer get(String node) {
@@ -71,7 +78,7 @@ public final class Peers {
         return known != null
                 ? known
                 : others.computeIfAbsent(
-                        node, _ -> new Peer(node, new RemoteSearcher(transport, node), System.nanoTime()));
+                        node, _ -> new Peer(node, new RemoteSearcher(transport, node), now()));
     }
 
     public void release(String node, String leaseId) {
@@ -112,7 +119,7 @@ public final class Peers {
         reply.whenComplete((_, failure) -> {
             calls.remove(call);
             peer.callEnded();
-            long now = System.nanoTime();
+            long now = now();
             long took = now - call.startNanos;
             Throwable cause = failure == null ? null : Failures.unwrap(failure);
             if (pace != null) pace.answered(took);
@@ -130,13 +137,13 @@ public final class Peers {
     }
 
     private void checkCalls() {
-        long now = System.nanoTime();
+        long now = now();
         for (Call call : calls) call.check(now);
     }
 
     /** Call it a few times a second. A silent node gets no searches, so only this finds that it is back. */
     public void pingSilentNodes() {
-        long now = System.nanoTime();
+        long now = now();
         for (Peer peer : others.values()) {
             // Every node would keep dialling every absent one, and the layout will say when it is back.
             if (peer.silent(now) && cluster.layout().isAlive(peer.name)) ping(peer, now, now);
@@ -148,13 +155,13 @@ public final class Peers {
         transport
                 .call(peer.name, RemoteSearcher.PING, new byte[0], PING_TIMEOUT)
                 .whenComplete((_, failure) -> {
-                    if (failure == null) peer.heard(System.nanoTime());
+                    if (failure == null) peer.heard(now());
                     peer.pingEnded();
                 });
     }
 
     private final class Call {
-        private final long startNanos = System.nanoTime();
+        private final long startNanos = now();
         private final Peer peer;
         private final long slowNanos;
         private final @Nullable Pace pace;

@@ -1,0 +1,178 @@
+package io.sluice.sim.load;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.plan.PlannedCluster;
+import io.sluice.search.gather.Preference;
+import io.sluice.search.message.ShardRef;
+import io.sluice.sim.World;
+import io.sluice.transport.Transport;
+import io.sluice.write.FakeCatalog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Nodes in three zones under the standard traffic, with three replicas of each shard, placed by the production planner. */
+final class BusyCluster {
+    private static final long SECOND = 1_000_000;
+    private static final long PLAN_EVERY = 100_000;
+    private static final long LAYOUT_SPREAD = 400_000;
+    private static final Preference LOCAL = Preference.parse("_local");
+
+    /** @param searchesPerSecond of the whole catalog */
+    record Setting(int nodes, int shards, double searchesPerSecond, long seed) {}
+
+    final World world;
+    final Workload workload;
+    final FakeCatalog catalog = new FakeCatalog(1, "{}");
+
+    private final PlannedCluster planned;
+    private final List<BusyNode> nodes = new ArrayList<>();
+    private final Map<String, BusyNode> byName = new HashMap<>();
+    private final Map<BusyNode, List<ShardRef>> primaries = new HashMap<>();
+    private long primariesOfVersion = -1;
+    private Tally tally = new Tally();
+
+    BusyCluster(Setting setting) {
+        world = new World(setting.seed());
+        workload = new Workload(setting.shards(), world.random());
+        planned = new PlannedCluster(setting.nodes(), 3).index(Workload.INDEX, setting.shards(), 3);
+        for (int number = 0; number < setting.nodes(); number++) {
+            // The fastest host is twice as fast as the slowest.
+            double speed = Math.pow(2, world.random().nextDouble(-0.5, 0.5));
+            BusyNode node = new BusyNode(this, number, PlannedCluster.name(number), speed);
+            node.view.accept(planned.layout());
+            nodes.add(node);
+            byName.put(node.view.localNode(), node);
+        }
+        world.every(PLAN_EVERY, this::plan);
+        nodes.forEach(node -> disturb(node, setting));
+        workload.shards.forEach(shard -> visit(shard, setting));
+        atRandom(
+                setting.searchesPerSecond(),
+                () -> anyLiveNode().search(workload.shards, Preference.DEFAULT, timer(tally.catalog)));
+    }
+
+    /** A request counts in the stretch in which it began, so the figures fill up while the next one runs. */
+    Tally run(int seconds) {
+        Tally stretch = new Tally();
+        tally = stretch;
+        double[] before =
+                nodes.stream().mapToDouble(it -> it.processors.usedMicros()).toArray();
+        world.runFor(seconds * SECOND);
+        var cores = nodes.stream()
+                .filter(node -> !node.killed)
+                .mapToDouble(node -> (node.processors.usedMicros() - before[node.number]) / seconds / SECOND)
+                .summaryStatistics();
+        stretch.nodes = (int) cores.getCount();
+        stretch.nodeSeconds = (double) stretch.nodes * seconds;
+        stretch.meanCores = cores.getAverage();
+        stretch.mostCores = cores.getMax();
+        tally = new Tally();
+        return stretch;
+    }
+
+    /** Stalls a replica of the first shard. The controller takes it for dead after 3 s. */
+    void pauseReplica(int seconds) {
+        BusyNode node = node(assignment(workload.shards.getFirst()).replicas().getFirst());
+        node.processors.stall(seconds * SECOND);
+        node.takesClients = false;
+        world.after(3 * SECOND, () -> planned.kill(node.view.localNode()));
+    }
+
+    void killZone() {
+        for (BusyNode node : nodes) {
+            if (node.number % 3 != 1) continue;
+            node.killed = true;
+            node.takesClients = false;
+            planned.kill(node.view.localNode());
+        }
+    }
+
+    BusyNode node(String name) {
+        return Objects.requireNonNull(byName.get(name));
+    }
+
+    void onCall(BusyNode from, BusyNode to, Transport.Action action) {
+        tally.calls.merge(action.name(), 1L, Long::sum);
+        tally.links.add((long) from.number * nodes.size() + to.number);
+    }
+
+    private void plan() {
+        Layout before = planned.layout();
+        planned.step();
+        Layout layout = planned.layout();
+        if (layout.version() == before.version()) return;
+        nodes.forEach(node -> world.after(world.random().nextLong(LAYOUT_SPREAD), () -> node.view.accept(layout)));
+    }
+
+    /** What a node does besides searching: it routes bulks, follows its writer, and is stopped now and then. */
+    private void disturb(BusyNode node, Setting setting) {
+        double groups = setting.nodes() / 4.0;
+        double writersPerBulk = groups * (1 - Math.pow(1 - 1 / groups, Workload.BULK));
+        atRandom(
+                Workload.UPDATES_PER_NODE / Workload.BULK,
+                () -> node.work(Workload.CLIENT_REQUEST + 2 * Workload.MESSAGE * writersPerBulk, () -> {}));
+        atRandom(10, () -> node.work(Workload.BACKGROUND * SECOND / 10, () -> {}));
+        atRandom(0.5, () -> node.processors.stall(world.latency(8_000, 40_000)));
+        atRandom(Workload.UPDATES_PER_NODE / Workload.BULK * writersPerBulk * 4, () -> {
+            double shards = 0;
+            for (ShardRef shard : primariesOn(node)) shards += workload.size[shard.number()];
+            if (shards == 0 || node.killed) return;
+            Consumer<Boolean> timer = timer(tally.writes);
+            node.write(
+                    Workload.BULK / writersPerBulk * shards * groups / setting.shards(), () -> timer.accept(true));
+        });
+    }
+
+    private List<ShardRef> primariesOn(BusyNode node) {
+        if (primariesOfVersion != planned.layout().version()) {
+            primariesOfVersion = planned.layout().version();
+            primaries.clear();
+            for (ShardRef shard : workload.shards)
+                primaries
+                        .computeIfAbsent(byName.get(assignment(shard).primary()), _ -> new ArrayList<>())
+                        .add(shard);
+        }
+        return primaries.getOrDefault(node, List.of());
+    }
+
+    /** As the load generator does, it sends a routed search straight to a replica that has started. */
+    private void visit(ShardRef shard, Setting setting) {
+        List<ShardRef> alone = List.of(new ShardRef(shard.index(), shard.number(), 0, -1, null));
+        double perSecond = Workload.ROUTED_PER_NODE * setting.nodes() / setting.shards();
+        atRandom(perSecond * workload.popularity[shard.number()], () -> {
+            Layout.Assignment placed = assignment(shard);
+            String name = placed.replicas()
+                    .get(world.random().nextInt(placed.replicas().size()));
+            for (int tries = 0; tries < 20 && (!node(name).takesClients || placed.loading().contains(name)); tries++)
+                name = placed.replicas().get(world.random().nextInt(placed.replicas().size()));
+            (node(name).takesClients ? node(name) : anyLiveNode()).search(alone, LOCAL, timer(tally.routed));
+        });
+    }
+
+    private Layout.Assignment assignment(ShardRef shard) {
+        return Objects.requireNonNull(planned.layout().shards().get(shard.id()));
+    }
+
+    private BusyNode anyLiveNode() {
+        while (true) {
+            BusyNode node = nodes.get(world.random().nextInt(nodes.size()));
+            if (node.takesClients) return node;
+        }
+    }
+
+    private Consumer<Boolean> timer(Tally.Requests requests) {
+        long start = world.now();
+        return succeeded -> requests.ended(world.now() - start, succeeded);
+    }
+
+    private void atRandom(double perSecond, Runnable action) {
+        world.after(Math.round(world.random().nextExponential() * SECOND / perSecond), () -> {
+            action.run();
+            atRandom(perSecond, action);
+        });
+    }
+}

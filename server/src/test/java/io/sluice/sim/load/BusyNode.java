@@ -1,0 +1,134 @@
+package io.sluice.sim.load;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sluice.cluster.FakeView;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import io.sluice.search.gather.CopyChooser;
+import io.sluice.search.gather.Gatherer;
+import io.sluice.search.gather.Peers;
+import io.sluice.search.gather.Preference;
+import io.sluice.search.gather.RemoteSearcher;
+import io.sluice.search.gather.Search;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
+import io.sluice.sim.World;
+import io.sluice.transport.Transport;
+import io.sluice.transport.UnreachableException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A node of two cores, with the production gatherer. Every message costs both ends time on a network thread. */
+final class BusyNode implements Transport {
+    static final int CORES = 2;
+
+    private static final long ONE_WAY_MICROS = 600;
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    /** The ages of proofs go by the real clock, and play no part here. */
+    private static final long ANY_AGE_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+    final int number;
+    final FakeView view;
+    final Processors processors;
+    boolean killed;
+    boolean takesClients = true;
+
+    private final BusyCluster cluster;
+    private final World world;
+    private final double speed;
+    private final Pool network;
+    private final Pool writers;
+    private final Copies copies;
+    private final Gatherer gatherer;
+    private final Map<String, Handler> handlers = new HashMap<>();
+
+    BusyNode(BusyCluster cluster, int number, String name, double speed) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.number = number;
+        this.speed = speed;
+        this.view = new FakeView(name);
+        this.processors = new Processors(world, CORES);
+        this.network = new Pool(world, processors, 2 * CORES, Processors.USUAL_WEIGHT);
+        this.writers = new Pool(world, processors, CORES, Processors.USUAL_WEIGHT);
+        this.copies = new Copies(world, cluster.workload, processors, speed);
+        Peers peers = new Peers(
+                view,
+                this,
+                copies,
+                chore -> world.after(Peers.TICK.toNanos() / 1_000, chore),
+                () -> world.now() * 1_000,
+                new SimpleMeterRegistry());
+        this.gatherer = new Gatherer(new CopyChooser(view, copies, peers, copies::delayNanos), peers, cluster.catalog);
+        RemoteSearcher.offer(copies, this, cluster.workload.parser);
+        world.every(250_000, peers::pingSilentNodes);
+    }
+
+    /** A client's search. The consumer is told whether it was answered. */
+    void search(List<ShardRef> shards, Preference preference, Consumer<Boolean> ended) {
+        work(Workload.CLIENT_REQUEST, () -> {
+            if (!copies.admits()) {
+                ended.accept(false);
+                return;
+            }
+            boolean wide = shards.size() > Search.MAX_NARROW_SHARDS;
+            Task task = new Task(cluster.workload.anyBody(world.random()), 0, ANY_AGE_MILLIS, wide, null, null);
+            var _ = gatherer.gather(new Search(task, shards, preference, false, TIMEOUT, Moment.now(Clock.SYSTEM)))
+                    .whenComplete((_, failure) -> ended.accept(failure == null));
+        });
+    }
+
+    void write(double updates, Runnable applied) {
+        work(2 * Workload.MESSAGE, () -> writers.submit(updates * Workload.UPDATE / speed, applied));
+    }
+
+    /** Work at the usual priority, such as a network thread's. */
+    void work(double micros, Runnable then) {
+        network.submit(micros / speed, then);
+    }
+
+    @Override
+    public void register(Action action, Handler handler) {
+        handlers.put(action.name(), handler);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
+        BusyNode other = cluster.node(node);
+        cluster.onCall(this, other, action);
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        if (timeout.compareTo(TIMEOUT) < 0)
+            world.after(
+                    timeout.toNanos() / 1_000,
+                    () -> reply.completeExceptionally(new UnreachableException("silent", true)));
+        sendTo(other, () -> other.handle(this, action, request, reply));
+        return reply;
+    }
+
+    private void handle(BusyNode caller, Action action, byte[] request, CompletableFuture<byte[]> reply) {
+        CompletableFuture<byte[]> work = killed
+                ? CompletableFuture.failedFuture(new UnreachableException("connection refused", false))
+                : Objects.requireNonNull(handlers.get(action.name())).handle(caller.view.localNode(), request);
+        var _ = reply.whenComplete((_, _) -> {
+            if (!work.isDone()) caller.sendTo(this, () -> work.cancel(false));
+        });
+        var _ = work.whenComplete((bytes, failure) -> {
+            if (work.isCancelled()) return;
+            sendTo(caller, () -> {
+                if (failure == null) reply.complete(bytes);
+                else reply.completeExceptionally(failure);
+            });
+        });
+    }
+
+    private void sendTo(BusyNode other, Runnable arrived) {
+        work(Workload.MESSAGE, () -> world.after(ONE_WAY_MICROS, () -> other.work(Workload.MESSAGE, arrived)));
+    }
+}

@@ -1,0 +1,114 @@
+package io.sluice.sim.load;
+
+import io.sluice.capacity.Admission;
+import io.sluice.error.SluiceException;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.index.LocalCopies;
+import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
+import io.sluice.search.message.Findings;
+import io.sluice.search.message.NodeAnswer;
+import io.sluice.search.message.NodeFetch;
+import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.ShardSearcher;
+import io.sluice.shard.Freshness;
+import io.sluice.sim.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A node's copies, which are always fresh, behind the two lanes that a node of two cores has. */
+final class Copies implements ShardSearcher, LocalCopies {
+    private static final CheckpointId CHECKPOINT = new CheckpointId(1, 1);
+    private static final byte[] SOURCE = {'{', '}'};
+
+    private final World world;
+    private final Workload workload;
+    private final double speed;
+    private final Lane cheap;
+    private final Lane costly;
+
+    Copies(World world, Workload workload, Processors processors, double speed) {
+        this.world = world;
+        this.workload = workload;
+        this.speed = speed;
+        this.cheap = new Lane(processors, 2, 128, Duration.ofMillis(25));
+        this.costly = new Lane(processors, 1, 4, Duration.ofMillis(100));
+    }
+
+    boolean admits() {
+        return cheap.admits();
+    }
+
+    long delayNanos() {
+        return cheap.pool.delayMicros() * 1_000;
+    }
+
+    @Override
+    public CompletableFuture<NodeAnswer> query(NodeQuery query) {
+        boolean wide = query.task().wide();
+        double micros = 0;
+        for (ShardRef shard : query.shards())
+            micros += workload.searchMicros(query.task().body(), wide, shard.number());
+        return (wide ? costly : cheap).submit(micros, () -> answer(query));
+    }
+
+    private NodeAnswer answer(NodeQuery query) {
+        List<NodeAnswer.Served> served = query.shards().stream()
+                .map(shard -> new NodeAnswer.Served(shard.rank(), CHECKPOINT, 0, 0))
+                .toList();
+        byte[] json = query.share() == NodeQuery.Share.FETCH_LATER ? Hit.NOT_FETCHED : SOURCE;
+        Hit best = new Hit(served.getFirst().rank(), 0, world.random().nextFloat(), List.of(), null, json);
+        return new NodeAnswer(served, List.of(), new Findings(new Matches(1, 1, List.of(best)), new byte[0]));
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
+        return cheap.submit(
+                Workload.FETCH, () -> fetch.hits().stream().map(_ -> SOURCE).toList());
+    }
+
+    @Override
+    public void release(String leaseId) {}
+
+    @Override
+    public Freshness freshness(ShardId shard) {
+        return () -> 0;
+    }
+
+    @Override
+    public ProvenView acquire(ShardId shard) {
+        throw new AssertionError("a simulated search opens no view");
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitSeqNo(ShardId shard, long seqNo) {
+        throw new AssertionError("a simulated search has no token");
+    }
+
+    private final class Lane {
+        final Pool pool;
+        private final int alwaysQueued;
+        private final Admission admission;
+
+        Lane(Processors processors, int threads, int alwaysQueued, Duration targetDelay) {
+            this.pool = new Pool(world, processors, threads, Processors.LOW_WEIGHT);
+            this.alwaysQueued = alwaysQueued;
+            this.admission = new Admission(targetDelay, world.now() * 1_000);
+        }
+
+        boolean admits() {
+            return admission.admits(pool.delayMicros() * 1_000, world.now() * 1_000) || pool.queued() < alwaysQueued;
+        }
+
+        <T> CompletableFuture<T> submit(double micros, Supplier<T> answer) {
+            if (!admits()) return CompletableFuture.failedFuture(SluiceException.rejected("too busy"));
+            CompletableFuture<T> result = new CompletableFuture<>();
+            pool.submit(micros / speed, () -> !result.isDone(), _ -> result.complete(answer.get()));
+            return result;
+        }
+    }
+}

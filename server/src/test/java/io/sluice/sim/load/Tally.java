@@ -1,0 +1,67 @@
+package io.sluice.sim.load;
+
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/** What happened in one stretch of a simulation. */
+final class Tally {
+    /** One kind of request. Only those that succeed are timed. */
+    static final class Requests {
+        private final Histogram micros = new Histogram(2);
+        private long failed;
+
+        void ended(long tookMicros, boolean succeeded) {
+            if (succeeded) micros.recordValue(tookMicros);
+            else failed++;
+        }
+
+        double millis(double percentile) {
+            return (double) micros.getValueAtPercentile(percentile) / 1_000;
+        }
+
+        double answered() {
+            return 1 - (double) failed / (double) Math.max(1, failed + micros.getTotalCount());
+        }
+    }
+
+    final Requests routed = new Requests();
+    final Requests catalog = new Requests();
+
+    /** From a batch's arrival at its writer until it has been applied. The log's time comes on top. */
+    final Requests writes = new Requests();
+
+    final Map<String, Long> calls = new TreeMap<>();
+    final Set<Long> links = new HashSet<>();
+    double nodeSeconds;
+    int nodes;
+    double meanCores;
+    double mostCores;
+
+    double callsPerNode(String action) {
+        return (double) calls.getOrDefault(action, 0L) / nodeSeconds;
+    }
+
+    @Override
+    public String toString() {
+        return String.format(
+                Locale.ROOT,
+                "routed p99 %6.1f ms, %7.3f%% | catalog p50 %5.0f, p99 %5.0f ms, %7.3f%% | write wait p99 %5.0f ms"
+                        + " | cores %.2f, most %.2f | a node calls %3d peers: queries %5.1f/s, fetches %4.1f, pings %4.1f",
+                routed.millis(99),
+                100 * routed.answered(),
+                catalog.millis(50),
+                catalog.millis(99),
+                100 * catalog.answered(),
+                writes.millis(99),
+                meanCores,
+                mostCores,
+                links.size() / nodes,
+                callsPerNode("search/query"),
+                callsPerNode("search/fetch"),
+                callsPerNode("search/ping"));
+    }
+}
