@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.load.NodeLoad;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param storedShards shards with a folder on its disk, assigned or not
  * @param requestsPerSecond its store requests over the last few seconds
  * @param requestShare the store requests a second that the controller lets it use
- * @param warmth the percentage of its copies for which it wants searches. It rises from 0 to {@link #WARM} after a start
- * @param overloaded whether its searches have been queueing for seconds
  */
 public record NodeStatus(
         long storeFailingMillis,
@@ -24,11 +23,8 @@ public record NodeStatus(
         List<ShardId> storedShards,
         List<CopyStatus> copies,
         List<PrimaryStatus> primaries,
-        int warmth,
-        boolean overloaded,
+        NodeLoad load,
         List<Problem> problems) {
-    public static final int WARM = 100;
-
     /**
      * Something that keeps the node from part of its work, for an operator to read.
      *

@@ -7,6 +7,8 @@ import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.load.NodeLoad;
+import io.sluice.load.ShardCost;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +20,7 @@ import java.util.function.Function;
 public final class StatusDelta {
     /** The difference from this is the whole status. */
     public static final NodeStatus NOTHING =
-            new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), 0, false, List.of());
+            new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), NodeLoad.UNKNOWN, List.of());
 
     private StatusDelta() {}
 
@@ -40,8 +42,7 @@ public final class StatusDelta {
                                 termOnly(it.published()),
                                 Math.min(1, it.mergesInFlight())))
                         .toList(),
-                status.warmth(),
-                status.overloaded(),
+                status.load(),
                 List.of());
     }
 
@@ -52,7 +53,7 @@ public final class StatusDelta {
         writeChanges(base.storedShards(), status.storedShards(), id -> id, ShardId::writeTo, out);
         writeChanges(base.copies(), status.copies(), CopyStatus::shard, StatusDelta::write, out);
         writeChanges(base.primaries(), status.primaries(), PrimaryStatus::shard, StatusDelta::write, out);
-        out.number(status.warmth()).flag(status.overloaded());
+        write(base.load(), status.load(), out);
         out.list(status.problems(), (problem, to) -> to.string(problem.reason()).flag(problem.stopsWrites()));
     }
 
@@ -66,8 +67,7 @@ public final class StatusDelta {
                 readChanges(base.storedShards(), id -> id, ShardId::readFrom, in),
                 readChanges(base.copies(), CopyStatus::shard, StatusDelta::readCopy, in),
                 readChanges(base.primaries(), PrimaryStatus::shard, StatusDelta::readPrimary, in),
-                (int) in.number(),
-                in.flag(),
+                readLoad(base.load(), in),
                 in.list(from -> new NodeStatus.Problem(from.string(), from.flag())));
     }
 
@@ -117,6 +117,28 @@ public final class StatusDelta {
         values.putAll(byShard(changed, shardOf));
         removed.forEach(values::remove);
         return List.copyOf(values.values());
+    }
+
+    private static void write(NodeLoad base, NodeLoad load, Encoder out) {
+        out.number(load.warmth()).flag(load.overloaded()).number(load.processors());
+        out.optional(
+                load.costs().equals(base.costs()) ? null : load.costs(),
+                (costs, _) -> out.list(costs.entrySet(), (cost, _) -> {
+                    cost.getKey().writeTo(out);
+                    out.number(cost.getValue().searchMillicores())
+                            .number(cost.getValue().writesPerMinute());
+                }));
+    }
+
+    private static NodeLoad readLoad(NodeLoad base, Decoder in) {
+        return new NodeLoad(in.count(), in.flag(), in.count(), in.flag() ? readCosts(in) : base.costs());
+    }
+
+    private static Map<ShardId, ShardCost> readCosts(Decoder in) {
+        Map<ShardId, ShardCost> costs = new LinkedHashMap<>();
+        for (int left = in.count(); left > 0; left--)
+            costs.put(ShardId.readFrom(in), new ShardCost(in.number(), in.number()));
+        return costs;
     }
 
     private static void write(CopyStatus copy, Encoder out) {

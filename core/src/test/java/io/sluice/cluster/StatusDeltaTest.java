@@ -9,7 +9,10 @@ import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.load.NodeLoad;
+import io.sluice.load.ShardCost;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -65,8 +68,7 @@ class StatusDeltaTest {
                 ids.stream()
                         .map(id -> new PrimaryStatus(id, PrimaryState.ACTIVE, 3, at, 2))
                         .toList(),
-                40,
-                true,
+                new NodeLoad(40, true, 4, Map.of(new ShardId("a", 0), new ShardCost(shards, 60))),
                 List.of());
     }
 }

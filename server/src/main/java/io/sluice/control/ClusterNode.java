@@ -71,6 +71,11 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
         return office.isHeld();
     }
 
+    /** Whether it has been elected, and is still finding out where things stand. */
+    public boolean isCampaigning() {
+        return office.isCampaigning();
+    }
+
     public ClusterAdmin admin() {
         return admin;
     }

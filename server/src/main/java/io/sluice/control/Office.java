@@ -45,6 +45,7 @@ final class Office implements AutoCloseable {
             Thread.ofPlatform().name("cluster-controller").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     private volatile boolean held;
+    private volatile boolean campaigning;
 
     // Only the thread uses these.
     private @Nullable Controller controller;
@@ -85,6 +86,10 @@ final class Office implements AutoCloseable {
         return held;
     }
 
+    boolean isCampaigning() {
+        return campaigning;
+    }
+
     /** See {@link Controller#order}. It fails with a 503 unless this node is the controller. */
     CompletableFuture<Void> order(Consumer<Planner> order) {
         return CompletableFuture.completedFuture(order)
@@ -119,6 +124,7 @@ final class Office implements AutoCloseable {
             if (controller != null) controller.stop();
         }
         held = controller != null && controller.isPlanning();
+        campaigning = controller != null && !held;
     }
 
     private void retire(Controller ended) {

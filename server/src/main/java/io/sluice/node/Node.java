@@ -182,8 +182,9 @@ final class Node {
         Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
         fibers.run(replication::start).join();
         fibers.start(storedCatalog::keepFresh);
-        fibers.start(() -> status.keepCurrent(
-                replication, new Warmth(fibers, cluster, slowStart), searches::delayNanos, cluster::statusChanged));
+        LoadWatch load =
+                new LoadWatch(fibers, cluster, replication, new Warmth(fibers, cluster, slowStart), searches.load());
+        fibers.start(() -> status.keepCurrent(replication, load, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
         ConditionWatch conditions = new ConditionWatch(fibers, bucket, transport, cluster);

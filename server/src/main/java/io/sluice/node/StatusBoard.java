@@ -6,6 +6,7 @@ import io.sluice.blob.Trouble;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
+import io.sluice.load.NodeLoad;
 import io.sluice.replication.Replication;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
@@ -13,7 +14,6 @@ import io.sluice.shard.Freshness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** Keeps this node's status ready for the controller, which asks from threads that must not wait. */
 final class StatusBoard {
@@ -41,7 +41,16 @@ final class StatusBoard {
         this.changed = new Signal(fibers);
         this.disk = DiskState.of(shardDisk);
         this.current = new NodeStatus(
-                0, disk.freeBytes(), disk.totalBytes(), 0, 0, disk.shards(), List.of(), List.of(), 0, false, List.of());
+                0,
+                disk.freeBytes(),
+                disk.totalBytes(),
+                0,
+                0,
+                disk.shards(),
+                List.of(),
+                List.of(),
+                NodeLoad.UNKNOWN,
+                List.of());
     }
 
     NodeStatus current() {
@@ -58,8 +67,7 @@ final class StatusBoard {
         disk = DiskState.of(shardDisk);
     }
 
-    void keepCurrent(Replication replication, Warmth warmth, LongSupplier searchDelayNanos, Runnable tellController) {
-        Overload overload = new Overload();
+    void keepCurrent(Replication replication, LoadWatch load, Runnable tellController) {
         while (true) {
             changed.await(UPDATE_EVERY_MILLIS);
             boolean tell = urgent;
@@ -67,6 +75,7 @@ final class StatusBoard {
             DiskState now = disk;
             StoreHealth store = bucket.health();
             List<NodeStatus.CopyStatus> copies = replication.copies();
+            List<NodeStatus.PrimaryStatus> primaries = replication.primaries();
             current = new NodeStatus(
                     store.failingMillis(),
                     now.freeBytes(),
@@ -75,9 +84,8 @@ final class StatusBoard {
                     bucket.budget().share(),
                     now.shards(),
                     copies,
-                    replication.primaries(),
-                    warmth.given(copies),
-                    overload.given(searchDelayNanos.getAsLong(), fibers.millis()),
+                    primaries,
+                    load.given(copies, primaries),
                     problems(store));
             if (tell) tellController.run();
             fibers.sleep(MIN_GAP_MILLIS);

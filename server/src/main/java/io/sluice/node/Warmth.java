@@ -3,8 +3,8 @@ package io.sluice.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
-import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.NodeStatus.CopyStatus;
+import io.sluice.load.NodeLoad;
 import io.sluice.runtime.Clock;
 import io.sluice.warmup.SlowStart;
 import java.lang.management.ManagementFactory;
@@ -29,7 +29,7 @@ final class Warmth {
 
     int given(List<CopyStatus> copies) {
         int before = slowStart.warmth();
-        if (before == NodeStatus.WARM) return before;
+        if (before == NodeLoad.WARM) return before;
         long keepingUp = copies.stream().filter(CopyStatus::keepsUp).count();
         slowStart.observe(
                 keepingUp == 0

@@ -6,12 +6,14 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
+import io.sluice.load.LoadMeter;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.search.answer.Answers;
 import io.sluice.search.gather.CopyChooser;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Peers;
+import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.RemoteSearcher;
 import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.message.SearchBodies;
@@ -23,6 +25,7 @@ import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -62,12 +65,14 @@ public final class SearchService implements AutoCloseable {
         MemoryShares memory = MemoryShares.ofThisProcess();
         this.bodies = new SearchBodies(memory.bodies());
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
-        Peers peers = new Peers(cluster, transport, local, this::afterOneTick, System::nanoTime, meters);
-        CopyChooser chooser = new CopyChooser(cluster, copies, peers, lanes.cheap()::delayNanos);
+        Reception reception = new Reception(local, lanes.load());
+        Peers peers = new Peers(cluster, transport, reception, this::afterOneTick, System::nanoTime, meters);
+        CopyChooser chooser = new CopyChooser(
+                cluster, copies, peers, () -> ThreadLocalRandom.current().nextLong());
         this.schemas = schemas;
         this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, lanes.costly());
         this.fixedViews = new FixedViews(cluster, transport, answers, peers, budget, memory.scrolls());
-        RemoteSearcher.offer(local, transport, bodies);
+        RemoteSearcher.offer(reception, transport, bodies);
         repeat(peers::pingSilentNodes);
         repeat(fixedViews::closeExpired);
         repeat(local::closeExpiredViews);
@@ -116,6 +121,10 @@ public final class SearchService implements AutoCloseable {
     /** How long the oldest queued search has waited. */
     public long delayNanos() {
         return lanes.cheap().delayNanos();
+    }
+
+    public LoadMeter load() {
+        return lanes.load();
     }
 
     public SearchBodies bodies() {

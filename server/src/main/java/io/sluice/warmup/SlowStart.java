@@ -1,6 +1,6 @@
 package io.sluice.warmup;
 
-import io.sluice.cluster.NodeStatus;
+import io.sluice.load.NodeLoad;
 import java.time.Duration;
 
 /**
@@ -8,7 +8,7 @@ import java.time.Duration;
  * then for more each time that it has had processors to spare. It has no clock. Any thread may call it.
  */
 public final class SlowStart {
-    private static final int STEP = NodeStatus.WARM / 5;
+    private static final int STEP = NodeLoad.WARM / 5;
 
     /** The next step may double the load, and the compiler needs its part. */
     private static final double CALM_SHARE_OF_PROCESSORS = 0.5;
@@ -39,10 +39,10 @@ public final class SlowStart {
         this.longestStepMillis = limit.toMillis() / 6;
         this.shortestStepMillis = limit.toMillis() / 30;
         this.processors = processors;
-        this.warmth = limit.isZero() ? NodeStatus.WARM : 0;
+        this.warmth = limit.isZero() ? NodeLoad.WARM : 0;
     }
 
-    /** See {@link NodeStatus#warmth}. It never falls. */
+    /** See {@link NodeLoad#warmth}. It never falls. */
     public int warmth() {
         return warmth;
     }
@@ -63,7 +63,7 @@ public final class SlowStart {
      * @param cpuMillis the process's running total
      */
     public synchronized void observe(Copies copies, boolean inService, long cpuMillis, long nowMillis) {
-        if (warmth == NodeStatus.WARM || (!begun && copies == Copies.BEHIND)) return;
+        if (warmth == NodeLoad.WARM || (!begun && copies == Copies.BEHIND)) return;
         if (!begun) stepMillis = nowMillis;
         begun = true;
         long waitedMillis = nowMillis - stepMillis;

@@ -2,7 +2,7 @@ package io.sluice.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.cluster.NodeStatus;
+import io.sluice.load.NodeLoad;
 import io.sluice.warmup.SlowStart.Copies;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -37,14 +37,14 @@ final class SlowStartTest {
         assertThat(run(6, Copies.ALL_KEEP_UP, 1.6)).isEqualTo(20);
         assertThat(run(4, Copies.ALL_KEEP_UP, 0.2)).isEqualTo(60);
         assertThat(run(4, Copies.BEHIND, 0.2)).isEqualTo(60);
-        assertThat(run(4, Copies.ALL_KEEP_UP, 0.2)).isEqualTo(NodeStatus.WARM);
+        assertThat(run(4, Copies.ALL_KEEP_UP, 0.2)).isEqualTo(NodeLoad.WARM);
     }
 
     @Test
     void endsAtItsLimitHoweverBusyTheNodeIs() {
         assertThat(run(59, Copies.ALL_KEEP_UP, 2)).isEqualTo(80);
-        assertThat(run(2, Copies.BEHIND, 2)).isEqualTo(NodeStatus.WARM);
-        assertThat(run(60, Copies.ALL_KEEP_UP, 2)).isEqualTo(NodeStatus.WARM);
+        assertThat(run(2, Copies.BEHIND, 2)).isEqualTo(NodeLoad.WARM);
+        assertThat(run(60, Copies.ALL_KEEP_UP, 2)).isEqualTo(NodeLoad.WARM);
     }
 
     @Test
@@ -57,7 +57,7 @@ final class SlowStartTest {
 
     @Test
     void canBeTurnedOff() {
-        assertThat(new SlowStart(Duration.ZERO, 2).warmth()).isEqualTo(NodeStatus.WARM);
+        assertThat(new SlowStart(Duration.ZERO, 2).warmth()).isEqualTo(NodeLoad.WARM);
     }
 
     /** Returns the warmth at the end. */

@@ -1,6 +1,6 @@
 package io.sluice.cluster.plan;
 
-import io.sluice.cluster.NodeStatus;
+import io.sluice.load.NodeLoad;
 import java.util.List;
 
 /**
@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class Announcements {
     /** Enough to relieve an overloaded replica, and little enough for a cold node to bear. */
-    private static final int WARMTH_WHEN_NEEDED = NodeStatus.WARM / 2;
+    private static final int WARMTH_WHEN_NEEDED = NodeLoad.WARM / 2;
 
     private Announcements() {}
 
@@ -27,9 +27,9 @@ final class Announcements {
                         node.isPresent() && node.isWarm() && node.serves(shard) && !shard.loading.contains(node))
                 .toList();
         if (carriers.isEmpty()) return true;
-        boolean needed = carriers.stream().allMatch(node -> node.status.overloaded());
-        int warmth = Math.max(cold.status.warmth(), needed ? WARMTH_WHEN_NEEDED : 0);
+        boolean needed = carriers.stream().allMatch(node -> node.status.load().overloaded());
+        int warmth = Math.max(cold.status.load().warmth(), needed ? WARMTH_WHEN_NEEDED : 0);
         int started = Group.count(cold.assigned, other -> !other.loading.contains(cold));
-        return started * NodeStatus.WARM < cold.assigned.size() * warmth;
+        return started * NodeLoad.WARM < cold.assigned.size() * warmth;
     }
 }

@@ -75,6 +75,11 @@ public final class Copy {
         return Objects.requireNonNull(loader).storage();
     }
 
+    /** The newest operation that it has, or -1. */
+    public long appliedSeqNo() {
+        return applied == null ? -1 : applied.maxSeqNo();
+    }
+
     /** Waits until it has that operation, and says whether it got there in time. */
     public boolean awaitSeqNo(long seqNo, long millis) {
         return changes.await(() -> applied != null && applied.maxSeqNo() >= seqNo, millis);

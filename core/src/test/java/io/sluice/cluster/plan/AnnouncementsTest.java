@@ -2,8 +2,8 @@ package io.sluice.cluster.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
+import io.sluice.load.NodeLoad;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,7 @@ final class AnnouncementsTest {
         cluster.run(Duration.ofMinutes(5));
         assertThat(started()).isZero();
         for (int copies = 1; copies <= 5; copies++) {
-            warmTo(restarted, copies * NodeStatus.WARM / 5);
+            warmTo(restarted, copies * NodeLoad.WARM / 5);
             assertThat(started()).isEqualTo(copies);
         }
         cluster.assertHealthy();

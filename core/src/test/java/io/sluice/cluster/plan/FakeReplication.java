@@ -8,6 +8,7 @@ import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.load.NodeLoad;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,7 +44,7 @@ final class FakeReplication {
     boolean heldBack;
 
     long lagMillis;
-    int warmth = NodeStatus.WARM;
+    int warmth = NodeLoad.WARM;
     Predicate<ShardId> merging = _ -> false;
 
     private final Bucket bucket;
@@ -88,8 +89,7 @@ final class FakeReplication {
                     List.copyOf(disk),
                     copies,
                     primaries,
-                    warmth,
-                    overloaded,
+                    new NodeLoad(warmth, overloaded, 2, Map.of()),
                     List.of());
         }
     }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Assignment;
 import io.sluice.cluster.LayoutDelta;
-import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
 import io.sluice.id.ShardId;
+import io.sluice.load.NodeLoad;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -84,7 +84,7 @@ public final class PlannedCluster {
     }
 
     void start(String name) {
-        start(name, NodeStatus.WARM);
+        start(name, NodeLoad.WARM);
     }
 
     void start(String name, int warmth) {

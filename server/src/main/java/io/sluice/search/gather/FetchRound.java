@@ -47,11 +47,11 @@ final class FetchRound implements Peers.Listener {
                     .distinct()
                     .toList();
             Peer peer = peers.get(node);
-            CompletableFuture<List<byte[]>> reply = peer.searcher.fetch(new NodeFetch(
+            CompletableFuture<List<byte[]>> reply = peer.host.fetch(new NodeFetch(
                     search.task(),
                     shards,
                     positions.stream().map(position -> page[position]).toList()));
-            peers.watch(peer, reply, false, false, null, deadlineNanos, this);
+            peers.watch(peer, reply, peers.paceOf(1, false), deadlineNanos, this);
             Cancellable.cancelWhenDone(outcome, reply);
             calls.add(reply.thenAccept(json -> {
                 search.memory().add(json.stream().mapToLong(hit -> hit.length).sum());

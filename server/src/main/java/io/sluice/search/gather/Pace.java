@@ -1,33 +1,25 @@
 package io.sluice.search.gather;
 
 /**
- * Tells which of a search's many calls are late, by how long the others took. A node's own history cannot: one search costs a
- * hundred times another, and a gatherer calls each node only every few seconds. Thread-safe.
+ * Tells which of the calls that a search made together are late. One search costs a hundred times another, so the best measure
+ * of a call is how long the others took. Thread-safe.
  */
 final class Pace {
-    /** Fewer calls have no median worth the name. */
-    static final int MIN_CALLS = 8;
-
-    private static final int STRAGGLERS_ONE_IN = 8;
-    private static final long STRAGGLER_SLACK_NANOS = 10_000_000;
-    private static final long CROWD_SLACK_NANOS = 50_000_000;
-
-    private final int calls;
-    private int answered;
+    private final long usualNanos;
+    private int awaited;
     private long medianNanos;
 
-    Pace(int calls) {
-        this.calls = calls;
+    /** @param usualNanos what this gatherer's calls of that kind have been taking, which is all that a lone call has to go by */
+    Pace(int calls, long usualNanos) {
+        this.usualNanos = usualNanos;
+        this.awaited = calls / 2;
     }
 
     synchronized void answered(long tookNanos) {
-        if (++answered == calls / 2) medianNanos = tookNanos;
+        if (--awaited == 0) medianNanos = tookNanos;
     }
 
-    /** The last few calls are late soon. Many at once must be much later, since repeating them all would add to an overload. */
     synchronized boolean isLate(long waitedNanos) {
-        if (answered < calls / 2) return false;
-        boolean few = calls - answered <= calls / STRAGGLERS_ONE_IN;
-        return waitedNanos > (few ? 2 * medianNanos + STRAGGLER_SLACK_NANOS : 4 * medianNanos + CROWD_SLACK_NANOS);
+        return awaited <= 0 && waitedNanos > Selector.muchLongerThan(Math.max(usualNanos, medianNanos));
     }
 }

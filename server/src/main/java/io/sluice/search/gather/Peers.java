@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.search.message.ShardSearcher;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
@@ -14,9 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Every node that this one searches on, itself included, and the calls under way to them. Any thread may call it. */
 public final class Peers {
@@ -25,17 +22,7 @@ public final class Peers {
 
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
 
-    /** A call to a silent node is noticed within this time plus {@link Peer#SILENCE_NANOS}. */
-    private static final long PING_AFTER_NANOS = 20_000_000;
-
-    /**
-     * For one of a search's many calls, which a hedge rescues sooner. Hundreds of gatherers wait for a busy node at once, and
-     * their pings could outnumber its searches.
-     */
-    private static final long PING_MANY_AFTER_NANOS = 500_000_000;
-
-    private static final int CALLS_PER_EXTRA = 20;
-    private static final int MAX_SAVED_EXTRAS = 50;
+    private static final double WEIGHT_OF_LATEST_CALL = 1.0 / 64;
 
     /** Told how a call is going, at most once each, on the ticking thread. */
     interface Listener {
@@ -54,11 +41,21 @@ public final class Peers {
     private final Counter extraCalls;
     private final ConcurrentMap<String, Peer> others = new ConcurrentHashMap<>();
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger credit = new AtomicInteger(CALLS_PER_EXTRA * MAX_SAVED_EXTRAS);
+    private final RetryBudget budget = new RetryBudget();
+
+    /** What narrow and wide calls have been taking. A race only loses a sample. */
+    private volatile double usualNarrowNanos;
+
+    private volatile double usualWideNanos;
 
     /** The executor runs its tasks one {@link #TICK} later. */
     public Peers(
-            ClusterView cluster, Transport transport, ShardSearcher local, Executor nextTick, LongSupplier nanos, MeterRegistry meters) {
+            ClusterView cluster,
+            Transport transport,
+            Reception local,
+            Executor nextTick,
+            LongSupplier nanos,
+            MeterRegistry meters) {
         this.nanos = nanos;
         this.ticker = new Ticker(nextTick, this::checkCalls, () -> !calls.isEmpty());
         this.extraCalls = meters.counter("sluice.search.extra.calls");
@@ -77,62 +74,46 @@ public final class Peers {
         Peer known = others.get(node);
         return known != null
                 ? known
-                : others.computeIfAbsent(
-                        node, _ -> new Peer(node, new RemoteSearcher(transport, node), now()));
+                : others.computeIfAbsent(node, _ -> new Peer(node, new RemoteSearcher(transport, node), now()));
     }
 
     public void release(String node, String leaseId) {
-        get(node).searcher.release(leaseId);
+        get(node).host.release(leaseId);
     }
 
-    /** Whether the budget for hedges and for retries after a 429 has room for one more call. */
-    boolean takeExtraCall() {
-        if (credit.getAndUpdate(left -> left >= CALLS_PER_EXTRA ? left - CALLS_PER_EXTRA : left) < CALLS_PER_EXTRA)
-            return false;
+    /** See {@link RetryBudget#take}. */
+    boolean takeExtraCall(int mostOwed) {
+        if (!budget.take(mostOwed)) return false;
         extraCalls.increment();
         return true;
     }
 
-    /**
-     * Follows a call until it ends.
-     *
-     * @param typical whether its duration says something about the node, which waiting for a token does not
-     * @param pace that of its search's other calls, if it has many
-     */
-    void watch(
-            Peer peer,
-            CompletableFuture<?> reply,
-            boolean wide,
-            boolean typical,
-            @Nullable Pace pace,
-            long deadlineNanos,
-            Listener listener) {
-        if (credit.get() < CALLS_PER_EXTRA * MAX_SAVED_EXTRAS) credit.incrementAndGet();
-        if (reply.isDone() && !reply.isCompletedExceptionally()) {
-            if (pace != null) pace.answered(0);
-            return;
-        }
-        Call call = new Call(peer, peer.slowNanos(wide), pace, deadlineNanos, listener);
+    Pace paceOf(int callCount, boolean wide) {
+        return new Pace(callCount, (long) (wide ? usualWideNanos : usualNarrowNanos));
+    }
+
+    /** Learns from how long a search took on a node. */
+    void onSearchTook(boolean wide, long nanos) {
+        if (wide) usualWideNanos = average(usualWideNanos, nanos);
+        else usualNarrowNanos = average(usualNarrowNanos, nanos);
+    }
+
+    private static double average(double soFar, long latest) {
+        return soFar + WEIGHT_OF_LATEST_CALL * ((double) latest - soFar);
+    }
+
+    /** Follows a call until it ends. */
+    void watch(Peer peer, CompletableFuture<?> reply, Pace pace, long deadlineNanos, Listener listener) {
+        budget.onCall();
+        if (reply.isDone() && !reply.isCompletedExceptionally()) return;
+        Call call = new Call(peer, pace, deadlineNanos, listener);
         calls.add(call);
         ticker.wake();
-        peer.callStarted();
         reply.whenComplete((_, failure) -> {
             calls.remove(call);
-            peer.callEnded();
-            long now = now();
-            long took = now - call.startNanos;
             Throwable cause = failure == null ? null : Failures.unwrap(failure);
-            if (pace != null) pace.answered(took);
-            if (cause == null) peer.heard(now);
-            if (cause instanceof UnreachableException) peer.unreachable(now);
-            // A quick refusal must not make a busy node look fast, and a call that lost to its hedge was at least this
-            // slow.
-            if (cause instanceof SluiceException refusal && refusal.status() == 429) {
-                peer.measured(call.slowNanos, wide, now);
-                peer.straggled(now);
-            } else if (typical && (cause == null || took > call.slowNanos)) {
-                peer.measured(took, wide, now);
-            }
+            if (cause instanceof UnreachableException) peer.unreachable(now());
+            else if (cause == null || cause instanceof SluiceException) peer.heard(now());
         });
     }
 
@@ -163,16 +144,14 @@ public final class Peers {
     private final class Call {
         private final long startNanos = now();
         private final Peer peer;
-        private final long slowNanos;
-        private final @Nullable Pace pace;
+        private final Pace pace;
         private final long deadlineNanos;
         private final Listener listener;
         private boolean toldSlow;
         private boolean toldSilent;
 
-        Call(Peer peer, long slowNanos, @Nullable Pace pace, long deadlineNanos, Listener listener) {
+        Call(Peer peer, Pace pace, long deadlineNanos, Listener listener) {
             this.peer = peer;
-            this.slowNanos = slowNanos;
             this.pace = pace;
             this.deadlineNanos = deadlineNanos;
             this.listener = listener;
@@ -185,16 +164,15 @@ public final class Peers {
                 return;
             }
             long waited = now - startNanos;
-            boolean slow = pace == null ? waited > slowNanos : pace.isLate(waited);
-            // A long search on a live node is silent too, and only a ping tells the two apart.
-            long quietNanos = pace == null ? PING_AFTER_NANOS : PING_MANY_AFTER_NANOS;
-            if (waited > quietNanos && !peer.equals(self)) ping(peer, now - quietNanos, now);
+            boolean slow = pace.isLate(waited);
+            // A long search on a live node is silent too, and only a ping tells the two apart. Hundreds of gatherers
+            // may wait for a busy node, so each ping comes twice as late as the last.
+            if ((slow || waited > Peer.SILENCE_NANOS) && !peer.equals(self)) ping(peer, now - waited / 2, now);
             if (!toldSilent && peer.silent(now)) {
                 toldSilent = true;
                 listener.silent();
             } else if (!toldSlow && slow) {
                 toldSlow = true;
-                if (pace != null) peer.straggled(now);
                 listener.slow();
             }
         }

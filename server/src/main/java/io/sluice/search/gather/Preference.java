@@ -96,14 +96,21 @@ public record Preference(Set<Integer> shards, Kind kind, List<String> nodes, Str
         };
     }
 
-    /** The worst tier for a hedge or a retry of a call to this tier. Replicas may relieve a node that was preferred for being near. */
+    /**
+     * The worst tier that may relieve a slow copy of this tier. Replicas may relieve a node that was preferred for being near, and
+     * none a copy that was chosen for being the same each time.
+     */
     int worstTierInHaste(int tier) {
-        return kind == Kind.LOCAL ? Math.max(1, tier) : tier;
+        return switch (kind) {
+            case LOCAL -> Math.max(1, tier);
+            case STICKY -> EXCLUDED;
+            default -> tier;
+        };
     }
 
-    /** Whether a node that is behind may pass its own copy's searches to another replica. */
-    boolean letsReplicasRelieve() {
-        return kind == Kind.REPLICA_FIRST || kind == Kind.REPLICA || kind == Kind.LOCAL;
+    /** Whether the primary's copy may take what the replicas decline. */
+    boolean letsPrimaryStandIn() {
+        return kind == Kind.REPLICA_FIRST || kind == Kind.LOCAL;
     }
 
     private boolean names(String node, boolean local) {

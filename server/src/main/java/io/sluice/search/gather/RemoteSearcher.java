@@ -3,18 +3,18 @@ package io.sluice.search.gather;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
+import io.sluice.load.Quote;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeFetch;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.SearchBodies;
-import io.sluice.search.message.ShardSearcher;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Another node's copies, over the transport. */
-public final class RemoteSearcher implements ShardSearcher {
+public final class RemoteSearcher implements SearchHost {
     /** It shares the searches' connection, so its answer shows that a search's answer could have come. */
     static final Transport.Action PING = new Transport.Action("search/ping", Transport.Lane.SEARCH);
 
@@ -33,10 +33,13 @@ public final class RemoteSearcher implements ShardSearcher {
     }
 
     /** Lets other nodes reach this node's copies. */
-    public static void offer(ShardSearcher local, Transport transport, SearchBodies bodies) {
-        transport.register(
-                NodeQuery.ACTION,
-                (_, request) -> Cancellable.map(local.query(NodeQuery.decode(request, bodies)), NodeAnswer::encode));
+    public static void offer(Reception local, Transport transport, SearchBodies bodies) {
+        transport.register(NodeQuery.ACTION, (_, request) -> {
+            Decoder in = new Decoder(request);
+            long longestWaitNanos = in.number();
+            return Cancellable.map(
+                    local.query(NodeQuery.decode(in.bytes(), bodies), longestWaitNanos), RemoteSearcher::encode);
+        });
         transport.register(
                 NodeFetch.ACTION,
                 (_, request) -> Cancellable.map(
@@ -52,8 +55,23 @@ public final class RemoteSearcher implements ShardSearcher {
     }
 
     @Override
-    public CompletableFuture<NodeAnswer> query(NodeQuery query) {
-        return Cancellable.map(transport.call(node, NodeQuery.ACTION, query.encode(), TIMEOUT), NodeAnswer::decode);
+    public CompletableFuture<Reply> query(NodeQuery query, long longestWaitNanos) {
+        byte[] request =
+                new Encoder().number(longestWaitNanos).bytes(query.encode()).toBytes();
+        return Cancellable.map(transport.call(node, NodeQuery.ACTION, request, TIMEOUT), RemoteSearcher::decode);
+    }
+
+    private static byte[] encode(Reply reply) {
+        return new Encoder()
+                .number(reply.quote().nowNanos())
+                .number(reply.quote().usualNanos())
+                .optional(reply.answer(), NodeAnswer::writeTo)
+                .toBytes();
+    }
+
+    private static Reply decode(byte[] reply) {
+        Decoder in = new Decoder(reply);
+        return new Reply(new Quote(in.number(), in.number()), in.optional(NodeAnswer::readFrom));
     }
 
     @Override

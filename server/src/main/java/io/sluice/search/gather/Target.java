@@ -2,16 +2,19 @@ package io.sluice.search.gather;
 
 import io.sluice.error.SluiceException;
 import io.sluice.search.message.ShardRef;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * A shard that still needs an answer, and the copies that have not given one.
  *
+ * @param declines the waits that nodes have quoted as they declined. Those may still be asked again
  * @param patient whether a copy was behind the token, so that from now on copies may wait for it
  */
-record Target(ShardRef shard, List<Miss> misses, boolean patient) {
+record Target(ShardRef shard, List<Miss> misses, Map<String, Long> declines, boolean patient) {
     enum Why {
         NOT_READY,
         REFUSED,
@@ -23,11 +26,21 @@ record Target(ShardRef shard, List<Miss> misses, boolean patient) {
     record Miss(String node, Why why, String reason) {}
 
     static Target of(ShardRef shard) {
-        return new Target(shard, List.of(), false);
+        return new Target(shard, List.of(), Map.of(), false);
     }
 
     Target missed(Miss miss) {
-        return new Target(shard, Stream.concat(misses.stream(), Stream.of(miss)).toList(), patient);
+        return new Target(shard, Stream.concat(misses.stream(), Stream.of(miss)).toList(), declines, patient);
+    }
+
+    Target declinedBy(String node, long waitNanos) {
+        Map<String, Long> more = new HashMap<>(declines);
+        more.put(node, waitNanos);
+        return new Target(shard, misses, more, patient);
+    }
+
+    Target madePatient() {
+        return new Target(shard, misses, declines, true);
     }
 
     boolean tried(String node) {

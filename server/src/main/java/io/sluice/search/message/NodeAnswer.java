@@ -37,16 +37,14 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
         BEHIND_TOKEN
     }
 
-    public static NodeAnswer decode(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
+    public static NodeAnswer readFrom(Decoder in) {
         return new NodeAnswer(
                 in.list(_ -> new Served(in.count(), CheckpointId.readFrom(in), in.number(), in.number())),
                 in.list(_ -> new Refusal(in.count(), in.choice(Cause.values()), in.string())),
                 Findings.readFrom(in));
     }
 
-    public byte[] encode() {
-        Encoder out = new Encoder();
+    public void writeTo(Encoder out) {
         out.list(served, (shard, _) -> {
             shard.checkpoint().writeTo(out.number(shard.rank()));
             out.number(shard.maxSeqNo()).number(shard.ageOnArrivalMillis());
@@ -57,6 +55,5 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
                         .number(refusal.cause().ordinal())
                         .string(refusal.reason()));
         findings.writeTo(out);
-        return out.toBytes();
     }
 }

@@ -3,6 +3,7 @@ package io.sluice.search.serve;
 import io.sluice.capacity.Admission;
 import io.sluice.capacity.LowPriority;
 import io.sluice.error.SluiceException;
+import io.sluice.load.QueueMeter;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.search.lucene.Pulse;
@@ -40,6 +41,7 @@ public final class Lane implements AutoCloseable {
     private final int alwaysQueued;
     private final Admission admission;
     private final MemoryBudget budget;
+    private final QueueMeter meter;
     private final Thread.Builder threadBuilder;
     private final Deque<Job<?>> queue = new ArrayDeque<>();
     private final Deque<Worker> idle = new ArrayDeque<>();
@@ -61,6 +63,7 @@ public final class Lane implements AutoCloseable {
         this.freeTurns = threads;
         this.unstartedThreads = threads + maxStandIns;
         this.admission = new Admission(targetDelay, System.nanoTime());
+        this.meter = new QueueMeter(threads, System::nanoTime);
         this.threadBuilder = Thread.ofPlatform().daemon().stackSize(STACK_BYTES).name("search-" + name + "-", 1);
     }
 
@@ -75,6 +78,10 @@ public final class Lane implements AutoCloseable {
                     + " searches are waiting, the oldest for " + delayNanos() / 1_000_000 + " ms"));
         }
         return job.result;
+    }
+
+    QueueMeter meter() {
+        return meter;
     }
 
     public synchronized int queued() {
@@ -101,7 +108,9 @@ public final class Lane implements AutoCloseable {
     }
 
     private synchronized boolean enqueue(Job<?> job) {
-        return admits() && queue.add(job);
+        if (!admits()) return false;
+        meter.onQueued();
+        return queue.add(job);
     }
 
     /** Starts the oldest job, if there is a turn and a thread for it. */
@@ -179,8 +188,7 @@ public final class Lane implements AutoCloseable {
         void run() {
             startedNanos = System.nanoTime();
             try {
-                beat();
-                result.complete(work.run(this));
+                result.complete(measured());
             } catch (IOException | RuntimeException | Error e) {
                 result.completeExceptionally(e);
             }
@@ -189,6 +197,16 @@ public final class Lane implements AutoCloseable {
                 cleanup.run();
             } catch (RuntimeException | Error e) {
                 LOG.error("cleaning up after a search failed", e);
+            }
+        }
+
+        /** The meter hears first, or a client's next search could find this one still counted. */
+        private T measured() throws IOException {
+            try {
+                beat();
+                return work.run(this);
+            } finally {
+                meter.onEnded(System.nanoTime() - startedNanos);
             }
         }
 

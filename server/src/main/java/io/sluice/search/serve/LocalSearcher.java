@@ -250,7 +250,9 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     /** The work holds the views itself, since it can outlast the caller that started it. */
-    private static <T> CompletableFuture<T> submit(Lane lane, List<Taken> taken, Lane.Work<T> work) {
+    private <T> CompletableFuture<T> submit(Lane lane, List<Taken> taken, Lane.Work<T> unbilled) {
+        Lane.Work<T> work = Billing.of(
+                unbilled, taken.stream().map(shard -> shard.ref().id()).toList(), open(taken), lanes.load());
         taken.forEach(shard -> shard.view().retain());
         return lane.submit(
                 pulse -> {

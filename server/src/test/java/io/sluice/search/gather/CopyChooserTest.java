@@ -16,10 +16,11 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import io.sluice.shard.Freshness;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The node {@code here} has a replica of the only shard, and so has {@code other}. */
@@ -29,17 +30,79 @@ class CopyChooserTest implements LocalCopies {
     private final ShardRef shard = new ShardRef(new IndexRef("items", "uuid", 1, null), 0, 0, -1, null);
     private final Layout layout = new Layout(1, 1, "primary", new TreeMap<>(), new TreeMap<>());
     private final FakeView view = new FakeView("here");
-    private final Peers peers = new Peers(view, null, null, null, System::nanoTime, new SimpleMeterRegistry());
+    private final Peers peers = new Peers(view, null, null, null, () -> 0, new SimpleMeterRegistry());
+    private Target target = Target.of(shard);
+    private long now;
 
     CopyChooserTest() {
-        layout.shards()
-                .put(shard.id(), new Layout.Assignment("primary", 0, false, List.of("here", "other"), List.of()));
-        for (String name : List.of("primary", "here", "other"))
+        place("here", "other");
+        for (String name : List.of("primary", "here", "other", "third"))
             layout.nodes().put(name, new Layout.Member(name, "", "", "", true, false));
         view.accept(layout);
     }
 
-    private String chosen(String preference, long queueMillis) {
+    @Test
+    void aNodeAsksItselfFirstAndWaitsOnlyAsLongAsTheOthersWouldTake() {
+        assertThat(chosen("")).isEqualTo("here");
+        assertThat(choice("", 0).longestWaitNanos()).isEqualTo(10 * MILLI);
+        expect("other", 30);
+        assertThat(choice("_replica", 0).longestWaitNanos()).isEqualTo(70 * MILLI);
+        assertThat(choice("_only_local", 0).longestWaitNanos()).isEqualTo(SearchHost.ANY_WAIT);
+        assertThat(choice("shopper-7", 0).longestWaitNanos()).isEqualTo(SearchHost.ANY_WAIT);
+    }
+
+    @Test
+    void aNodeThatIsBehindPassesSearchesToAQuickerReplicaIfThePreferenceAllows() {
+        decline("here", 40);
+        assertThat(chosen("_local")).isEqualTo("other");
+        assertThat(chosen("")).isEqualTo("other");
+        assertThat(chosen("_only_local")).isEqualTo("here");
+    }
+
+    @Test
+    void onceAllHaveDeclinedTheQuickestMustTakeIt() {
+        decline("here", 40);
+        decline("other", 90);
+        decline("primary", 200);
+        assertThat(chosen("")).isEqualTo("here");
+        assertThat(choice("", 0).longestWaitNanos()).isEqualTo(SearchHost.ANY_WAIT);
+    }
+
+    @Test
+    void thePrimaryTakesOnlyWhatEveryReplicaWouldKeepWaiting() {
+        decline("here", 40);
+        assertThat(chosen("_local")).isEqualTo("other");
+        decline("other", 90);
+        assertThat(chosen("_local")).isEqualTo("primary");
+        assertThat(chosen("_replica")).isEqualTo("here");
+        expect("primary", 50);
+        assertThat(chosen("_local")).as("unless it is busy itself").isEqualTo("here");
+    }
+
+    @Test
+    void gatherersThatKnowTheSameSpreadOutInInverseProportionToTheWaits() {
+        place("other", "third");
+        expect("other", 10);
+        assertThat(draws()).containsOnly("other", "third");
+        assertThat(Collections.frequency(draws(), "other")).isBetween(900, 1_100);
+    }
+
+    @Test
+    void aNodeThatWasSlowIsTriedAgainInTime() {
+        place("other", "third");
+        expect("other", 500);
+        assertThat(draws()).containsOnly("third");
+        now += Duration.ofMinutes(1).toNanos();
+        assertThat(draws()).contains("other");
+    }
+
+    private List<String> draws() {
+        return LongStream.range(0, 3_000)
+                .mapToObj(seed -> choice("", seed).peer().name)
+                .toList();
+    }
+
+    private Selector.Choice choice(String preference, long seed) {
         Task task = new Task(new SearchBody(new byte[0]), 0, Freshness.LIMIT_MILLIS, false, null, null);
         Search search = new Search(
                 task,
@@ -49,65 +112,23 @@ class CopyChooserTest implements LocalCopies {
                 Duration.ofMinutes(1),
                 Moment.now(Clock.SYSTEM),
                 MemoryClaim.uncounted());
-        return new CopyChooser(view, this, peers, () -> queueMillis * MILLI)
-                .choose(Target.of(shard), search, _ -> 0)
-                .peer()
-                .name;
+        return new CopyChooser(view, this, peers, () -> seed).choose(target, search, seed, now, _ -> 0);
     }
 
-    @Test
-    void aNodeThatIsBehindPassesSearchesToAQuickerReplicaIfThePreferenceAllows() {
-        assertThat(chosen("_local", 5)).isEqualTo("here");
-        assertThat(chosen("_local", 40)).isEqualTo("other");
-        assertThat(chosen("", 40)).isEqualTo("other");
-        assertThat(chosen("_only_local", 40)).isEqualTo("here");
+    private String chosen(String preference) {
+        return choice(preference, 0).peer().name;
     }
 
-    @Test
-    void itKeepsThemWhenTheOtherReplicasAreBehindToo() {
-        slow("other");
-        assertThat(chosen("", 40)).isEqualTo("here");
+    private void place(String... replicas) {
+        layout.shards().put(shard.id(), new Layout.Assignment("primary", 0, false, List.of(replicas), List.of()));
     }
 
-    @Test
-    void thePrimaryRelievesAReplicaOnlyWhileAnotherIsMissing() {
-        slow("other");
-        assertThat(chosen("_local", 40)).isEqualTo("here");
-        place(List.of("here", "other", "gone"), List.of("gone"));
-        assertThat(chosen("_local", 5)).isEqualTo("here");
-        assertThat(chosen("_local", 40)).isEqualTo("primary");
-        assertThat(chosen("_replica", 40)).isEqualTo("here");
+    private void expect(String node, long waitMillis) {
+        peers.get(node).expectWait(false, waitMillis * MILLI, now);
     }
 
-    @Test
-    void withAReplicaMissingThePrimaryTakesOnlyWhatTheRestAreSlowWith() {
-        place(List.of("other", "gone"), List.of("gone"));
-        assertThat(chosen("", 0)).isEqualTo("other");
-        slow("other");
-        assertThat(chosen("", 0)).isEqualTo("primary");
-    }
-
-    @Test
-    void withMostReplicasMissingThePrimaryTakesAShare() {
-        place(List.of("other", "gone", "lost"), List.of("gone", "lost"));
-        assertThat(Stream.generate(() -> chosen("", 0)).limit(200).distinct())
-                .containsExactlyInAnyOrder("other", "primary");
-
-        slow("other");
-        peers.get("primary").straggled(System.nanoTime());
-        assertThat(chosen("", 0)).as("unless it has been late").isEqualTo("other");
-    }
-
-    private void place(List<String> replicas, List<String> loading) {
-        layout.shards().put(shard.id(), new Layout.Assignment("primary", 0, false, replicas, loading));
-    }
-
-    private void slow(String node) {
-        peers.get(node)
-                .measured(
-                        30 * MILLI,
-                        false,
-                        System.nanoTime() + Duration.ofSeconds(5).toNanos());
+    private void decline(String node, long waitMillis) {
+        target = target.declinedBy(node, waitMillis * MILLI);
     }
 
     @Override

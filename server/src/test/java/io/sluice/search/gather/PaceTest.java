@@ -8,7 +8,7 @@ class PaceTest {
     private static final long MILLI = 1_000_000;
 
     private static Pace after(int answers, long tookMillis) {
-        Pace pace = new Pace(80);
+        Pace pace = new Pace(80, 0);
         for (int i = 0; i < answers; i++) pace.answered(tookMillis * MILLI);
         return pace;
     }
@@ -20,9 +20,14 @@ class PaceTest {
     }
 
     @Test
-    void aFewStragglersAreLateSoonerThanAThirdOfTheNodes() {
-        assertThat(after(77, 5).isLate(25 * MILLI)).isTrue();
-        assertThat(after(54, 5).isLate(25 * MILLI)).isFalse();
-        assertThat(after(54, 5).isLate(100 * MILLI)).isTrue();
+    void aCallIsLateOnceItHasTakenMuchLongerThanHalfTheOthers() {
+        assertThat(after(40, 5).isLate(15 * MILLI)).isFalse();
+        assertThat(after(40, 5).isLate(25 * MILLI)).isTrue();
+    }
+
+    @Test
+    void aLoneCallGoesByWhatIsUsual() {
+        assertThat(new Pace(1, 30 * MILLI).isLate(60 * MILLI)).isFalse();
+        assertThat(new Pace(1, 30 * MILLI).isLate(80 * MILLI)).isTrue();
     }
 }

@@ -122,8 +122,7 @@ final class BusyCluster {
             for (ShardRef shard : primariesOn(node)) shards += workload.size[shard.number()];
             if (shards == 0 || node.killed) return;
             Consumer<Boolean> timer = timer(tally.writes);
-            node.write(
-                    Workload.BULK / writersPerBulk * shards * groups / setting.shards(), () -> timer.accept(true));
+            node.write(Workload.BULK / writersPerBulk * shards * groups / setting.shards(), () -> timer.accept(true));
         });
     }
 
@@ -147,8 +146,11 @@ final class BusyCluster {
             Layout.Assignment placed = assignment(shard);
             String name = placed.replicas()
                     .get(world.random().nextInt(placed.replicas().size()));
-            for (int tries = 0; tries < 20 && (!node(name).takesClients || placed.loading().contains(name)); tries++)
-                name = placed.replicas().get(world.random().nextInt(placed.replicas().size()));
+            for (int tries = 0;
+                    tries < 20 && (!node(name).takesClients || placed.loading().contains(name));
+                    tries++)
+                name = placed.replicas()
+                        .get(world.random().nextInt(placed.replicas().size()));
             (node(name).takesClients ? node(name) : anyLiveNode()).search(alone, LOCAL, timer(tally.routed));
         });
     }

@@ -2,12 +2,15 @@ package io.sluice.sim.load;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sluice.cluster.FakeView;
+import io.sluice.load.Duty;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.gather.CopyChooser;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.Preference;
+import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.RemoteSearcher;
 import io.sluice.search.gather.Search;
 import io.sluice.search.message.ShardRef;
@@ -59,16 +62,23 @@ final class BusyNode implements Transport {
         this.network = new Pool(world, processors, 2 * CORES, Processors.USUAL_WEIGHT);
         this.writers = new Pool(world, processors, CORES, Processors.USUAL_WEIGHT);
         this.copies = new Copies(world, cluster.workload, processors, speed);
+        Reception reception = new Reception(copies, copies.load());
         Peers peers = new Peers(
                 view,
                 this,
-                copies,
+                reception,
                 chore -> world.after(Peers.TICK.toNanos() / 1_000, chore),
                 () -> world.now() * 1_000,
                 new SimpleMeterRegistry());
-        this.gatherer = new Gatherer(new CopyChooser(view, copies, peers, copies::delayNanos), peers, cluster.catalog);
-        RemoteSearcher.offer(copies, this, cluster.workload.parser);
+        this.gatherer =
+                new Gatherer(new CopyChooser(view, copies, peers, world.random()::nextLong), peers, cluster.catalog);
+        RemoteSearcher.offer(reception, this, cluster.workload.parser);
         world.every(250_000, peers::pingSilentNodes);
+        view.onChange(layout -> copies.load()
+                .setDuty(
+                        layout.shards().values().stream().anyMatch(shard -> name.equals(shard.primary()))
+                                ? Duty.WRITING
+                                : Duty.NONE));
     }
 
     /** A client's search. The consumer is told whether it was answered. */
@@ -80,7 +90,14 @@ final class BusyNode implements Transport {
             }
             boolean wide = shards.size() > Search.MAX_NARROW_SHARDS;
             Task task = new Task(cluster.workload.anyBody(world.random()), 0, ANY_AGE_MILLIS, wide, null, null);
-            var _ = gatherer.gather(new Search(task, shards, preference, false, TIMEOUT, Moment.now(Clock.SYSTEM)))
+            var _ = gatherer.gather(new Search(
+                            task,
+                            shards,
+                            preference,
+                            false,
+                            TIMEOUT,
+                            Moment.now(Clock.SYSTEM),
+                            MemoryClaim.uncounted()))
                     .whenComplete((_, failure) -> ended.accept(failure == null));
         });
     }

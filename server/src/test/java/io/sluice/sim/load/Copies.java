@@ -5,6 +5,8 @@ import io.sluice.error.SluiceException;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
+import io.sluice.load.LoadMeter;
+import io.sluice.load.QueueMeter;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.message.Findings;
@@ -30,6 +32,7 @@ final class Copies implements ShardSearcher, LocalCopies {
     private final double speed;
     private final Lane cheap;
     private final Lane costly;
+    private final LoadMeter load;
 
     Copies(World world, Workload workload, Processors processors, double speed) {
         this.world = world;
@@ -37,14 +40,15 @@ final class Copies implements ShardSearcher, LocalCopies {
         this.speed = speed;
         this.cheap = new Lane(processors, 2, 128, Duration.ofMillis(25));
         this.costly = new Lane(processors, 1, 4, Duration.ofMillis(100));
+        this.load = new LoadMeter(BusyNode.CORES, cheap.meter, costly.meter, () -> world.now() * 1_000);
     }
 
     boolean admits() {
         return cheap.admits();
     }
 
-    long delayNanos() {
-        return cheap.pool.delayMicros() * 1_000;
+    LoadMeter load() {
+        return load;
     }
 
     @Override
@@ -90,12 +94,14 @@ final class Copies implements ShardSearcher, LocalCopies {
     }
 
     private final class Lane {
-        final Pool pool;
+        final QueueMeter meter;
+        private final Pool pool;
         private final int alwaysQueued;
         private final Admission admission;
 
         Lane(Processors processors, int threads, int alwaysQueued, Duration targetDelay) {
             this.pool = new Pool(world, processors, threads, Processors.LOW_WEIGHT);
+            this.meter = new QueueMeter(threads, () -> world.now() * 1_000);
             this.alwaysQueued = alwaysQueued;
             this.admission = new Admission(targetDelay, world.now() * 1_000);
         }
@@ -107,7 +113,11 @@ final class Copies implements ShardSearcher, LocalCopies {
         <T> CompletableFuture<T> submit(double micros, Supplier<T> answer) {
             if (!admits()) return CompletableFuture.failedFuture(SluiceException.rejected("too busy"));
             CompletableFuture<T> result = new CompletableFuture<>();
-            pool.submit(micros / speed, () -> !result.isDone(), _ -> result.complete(answer.get()));
+            meter.onQueued();
+            pool.submit(micros / speed, () -> !result.isDone(), ranMicros -> {
+                meter.onEnded(ranMicros * 1_000);
+                result.complete(answer.get());
+            });
             return result;
         }
     }

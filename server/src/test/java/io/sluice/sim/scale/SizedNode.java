@@ -6,6 +6,7 @@ import io.sluice.catalog.BucketCatalog;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
+import io.sluice.load.NodeLoad;
 import io.sluice.replication.Replication;
 import io.sluice.replication.cleanup.Janitor;
 import io.sluice.replication.message.NodeContext;
@@ -90,8 +91,7 @@ final class SizedNode implements ShardHost {
                 List.copyOf(disk.keySet()),
                 replication.copies(),
                 replication.primaries(),
-                NodeStatus.WARM,
-                false,
+                NodeLoad.idle(NodeLoad.WARM),
                 List.of());
     }
 

@@ -12,6 +12,7 @@ import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
+import io.sluice.load.NodeLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -92,8 +93,7 @@ class ClusterHealthTest {
                 List.of(),
                 replica(serving).copies(),
                 List.of(new PrimaryStatus(SHARD, state, 1, APPLIED, 0)),
-                NodeStatus.WARM,
-                false,
+                NodeLoad.idle(NodeLoad.WARM),
                 List.of());
     }
 
@@ -107,8 +107,7 @@ class ClusterHealthTest {
                 List.of(),
                 List.of(new CopyStatus(SHARD, APPLIED, APPLIED, serving, 0, 0, 0, 0, 0, null)),
                 List.of(),
-                NodeStatus.WARM,
-                false,
+                NodeLoad.idle(NodeLoad.WARM),
                 List.of());
     }
 }

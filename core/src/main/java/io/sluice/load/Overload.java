@@ -1,8 +1,10 @@
-package io.sluice.node;
+package io.sluice.load;
 
 /** Tells whether searches have been queueing for most of the last few seconds. A pause or a burst does not count. For one thread. */
 final class Overload {
-    private static final long QUEUEING_NANOS = 10_000_000;
+    /** A costly search may wait this many times as long as a cheap one, as in the limits past which they are refused. */
+    static final int COSTLY_PATIENCE = 4;
+
     private static final double HALF_LIFE_MILLIS = 2_000;
 
     /** One look after a long pause says little about the time between. */
@@ -11,10 +13,10 @@ final class Overload {
     private double shareOfTime;
     private long lastMillis;
 
-    /** The delay is how long the oldest queued search has waited. */
+    /** The delay is how long a cheap search would wait. */
     boolean given(long delayNanos, long nowMillis) {
         double kept = Math.pow(0.5, Math.clamp(nowMillis - lastMillis, 0, LONGEST_LOOK_MILLIS) / HALF_LIFE_MILLIS);
-        shareOfTime = kept * shareOfTime + (delayNanos > QUEUEING_NANOS ? 1 - kept : 0);
+        shareOfTime = kept * shareOfTime + (delayNanos > Quote.NOTICEABLE_NANOS ? 1 - kept : 0);
         lastMillis = nowMillis;
         return shareOfTime > 0.5;
     }

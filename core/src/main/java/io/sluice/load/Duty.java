@@ -1,0 +1,22 @@
+package io.sluice.load;
+
+import java.time.Duration;
+
+/** What a node must keep processors free for. It does so by quoting longer waits, so that searches go to other copies. */
+public enum Duty {
+    NONE(1, Duration.ZERO),
+    /** It has primaries. */
+    WRITING(0.5, Duration.ZERO),
+    /** It is becoming a writer or the controller, and others wait for that. */
+    TAKING_OFFICE(0.5, Duration.ofMillis(250));
+
+    /** The part of its processors that searches may fill. */
+    final double share;
+
+    final long addedWaitNanos;
+
+    Duty(double share, Duration addedWait) {
+        this.share = share;
+        this.addedWaitNanos = addedWait.toNanos();
+    }
+}

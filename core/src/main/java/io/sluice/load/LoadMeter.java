@@ -1,0 +1,98 @@
+package io.sluice.load;
+
+import io.sluice.id.ShardId;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * One node's load: the waits in its two search queues, and what its shards cost. Thread-safe.
+ *
+ * <p>A node with a {@link Duty} quotes at least the wait that it would have if searches had only their share of its processors.
+ * So it takes a burst at once, and turns away a load that would last.
+ */
+public final class LoadMeter {
+    private static final double USUAL_OVER_NANOS = 1e9;
+
+    /** However long it was over its share, it is back within this much of the load's end. */
+    private static final double MOST_OWED_NANOS = 2e9;
+
+    private final int processors;
+    private final LongSupplier nanos;
+    private final Quoted cheap;
+    private final Quoted costly;
+    private final ShardMeter shards;
+    private final Overload overload = new Overload();
+    private Duty duty = Duty.NONE;
+    private double owedNanos;
+    private long workedNanos;
+    private long settledAtNanos;
+
+    public LoadMeter(int processors, QueueMeter cheap, QueueMeter costly, LongSupplier nanos) {
+        this.processors = processors;
+        this.nanos = nanos;
+        this.settledAtNanos = nanos.getAsLong();
+        this.cheap = new Quoted(cheap, settledAtNanos);
+        this.costly = new Quoted(costly, settledAtNanos);
+        this.shards = new ShardMeter(settledAtNanos);
+    }
+
+    /** For a search that has just come. */
+    public synchronized Quote quote(boolean isCostly) {
+        long now = nanos.getAsLong();
+        settle(now);
+        Quoted lane = isCostly ? costly : cheap;
+        long wait = Math.max(lane.queue.waitNanos(now), (long) owedNanos);
+        return new Quote(wait + duty.addedWaitNanos, lane.usualAfter(wait, now) + duty.addedWaitNanos);
+    }
+
+    public void onSearched(ShardId shard, long cpuNanos) {
+        shards.onSearched(shard, cpuNanos);
+    }
+
+    public synchronized void setDuty(Duty next) {
+        settle(nanos.getAsLong());
+        duty = next;
+    }
+
+    /**
+     * Call it a few times a second.
+     *
+     * @param seqNos the newest operation of each copy that has caught up
+     */
+    public synchronized NodeLoad report(int warmth, Map<ShardId, Long> seqNos) {
+        long now = nanos.getAsLong();
+        long wait = Math.max(cheap.queue.waitNanos(now), costly.queue.waitNanos(now) / Overload.COSTLY_PATIENCE);
+        return new NodeLoad(warmth, overload.given(wait, now / 1_000_000), processors, shards.costs(seqNos, now));
+    }
+
+    private void settle(long now) {
+        long worked = cheap.queue.workedNanos() + costly.queue.workedNanos();
+        double added = (double) (worked - workedNanos) / (duty.share * processors);
+        owedNanos = duty == Duty.NONE
+                ? 0
+                : Math.clamp(owedNanos + added - (double) (now - settledAtNanos), 0, MOST_OWED_NANOS);
+        workedNanos = worked;
+        settledAtNanos = now;
+    }
+
+    /** A queue, and the mean of its quotes. That fades when no search comes. */
+    private static final class Quoted {
+        final QueueMeter queue;
+        private double sumNanos;
+        private double count;
+        private long quotedAtNanos;
+
+        Quoted(QueueMeter queue, long now) {
+            this.queue = queue;
+            this.quotedAtNanos = now;
+        }
+
+        long usualAfter(long waitNanos, long now) {
+            double kept = Math.exp((double) (quotedAtNanos - now) / USUAL_OVER_NANOS);
+            sumNanos = sumNanos * kept + (double) waitNanos;
+            count = count * kept + 1;
+            quotedAtNanos = now;
+            return (long) (sumNanos / count);
+        }
+    }
+}

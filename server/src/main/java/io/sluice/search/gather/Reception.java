@@ -1,0 +1,44 @@
+package io.sluice.search.gather;
+
+import io.sluice.capacity.Cancellable;
+import io.sluice.load.LoadMeter;
+import io.sluice.load.Quote;
+import io.sluice.search.message.NodeFetch;
+import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.ShardSearcher;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes the calls for this node's copies, from any gatherer, and tells each how long searches wait here. */
+public final class Reception implements SearchHost {
+    /** What a call costs outside the search threads, also if its answer is cached: reading it, and sending the answer. */
+    private static final long CALL_NANOS = 300_000;
+
+    private final ShardSearcher copies;
+    private final LoadMeter load;
+
+    public Reception(ShardSearcher copies, LoadMeter load) {
+        this.copies = copies;
+        this.load = load;
+    }
+
+    @Override
+    public CompletableFuture<Reply> query(NodeQuery query, long longestWaitNanos) {
+        Quote quote = load.quote(query.task().wide());
+        if (quote.nowNanos() > longestWaitNanos) return CompletableFuture.completedFuture(new Reply(quote, null));
+        for (ShardRef shard : query.shards())
+            load.onSearched(shard.id(), CALL_NANOS / query.shards().size());
+        return Cancellable.map(copies.query(query), answer -> new Reply(quote, answer));
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
+        return copies.fetch(fetch);
+    }
+
+    @Override
+    public void release(String leaseId) {
+        copies.release(leaseId);
+    }
+}

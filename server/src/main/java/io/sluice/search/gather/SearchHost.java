@@ -1,0 +1,24 @@
+package io.sluice.search.gather;
+
+import io.sluice.load.Quote;
+import io.sluice.search.message.NodeAnswer;
+import io.sluice.search.message.NodeFetch;
+import io.sluice.search.message.NodeQuery;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A node as a gatherer calls it, this one or another. No call blocks, and cancelling a future stops its work. */
+interface SearchHost {
+    long ANY_WAIT = Long.MAX_VALUE;
+
+    /** It has no answer if the node declined, and did nothing. */
+    record Reply(Quote quote, @Nullable NodeAnswer answer) {}
+
+    /** The node declines if it expects the search to wait longer than that. Only it knows its queue of this instant. */
+    CompletableFuture<Reply> query(NodeQuery query, long longestWaitNanos);
+
+    CompletableFuture<List<byte[]>> fetch(NodeFetch fetch);
+
+    void release(String leaseId);
+}

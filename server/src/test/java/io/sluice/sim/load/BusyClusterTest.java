@@ -1,0 +1,28 @@
+package io.sluice.sim.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each node has its load of the full scale. Time is simulated, so each run gives the same figures. */
+final class BusyClusterTest {
+    @Test
+    void unevenShardsOnUnequalHostsMeetTheTargetsAndLoseNoSearchToAPause() {
+        BusyCluster cluster = new BusyCluster(new BusyCluster.Setting(24, 32, 400, 1));
+        cluster.run(2);
+        Tally steady = cluster.run(5);
+        cluster.pauseReplica(60);
+        Tally paused = cluster.run(4);
+        cluster.run(1);
+        assertThat(steady.routed.millis(99)).isLessThan(25);
+        assertThat(steady.catalog.millis(99)).isLessThan(150);
+        assertThat(steady.writes.millis(99)).isLessThan(40);
+        assertThat(steady.callsPerNode("search/ping")).isLessThan(0.1 * steady.callsPerNode("search/query"));
+        assertThat(paused.routed.millis(99)).isLessThan(50);
+        for (Tally tally : List.of(steady, paused)) {
+            assertThat(tally.routed.answered()).isOne();
+            assertThat(tally.catalog.answered()).isOne();
+        }
+    }
+}
