@@ -16,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * norms, and what it finds usually rules out the long postings altogether.
  */
 public final class BestScores {
+    /** Finalists score at least this share of the bar, which leaves room for scores to shift and for hits to be deleted. */
+    private static final float SHARE_OF_A_FINALIST = 0.97f;
+
     final DocAndFloatFeatureBuffer batch = new DocAndFloatFeatureBuffer();
     final Runnable pulse;
     private final Podium podium;
+    private boolean keeping = true;
 
     private BestScores(int wanted, Runnable pulse) {
         this.podium = new Podium(wanted);
@@ -26,17 +30,23 @@ public final class BestScores {
     }
 
     /** Best first. Null if this is not such a query. */
-    public static ScoreDoc @Nullable [] find(Query query, List<Shard> shards, int wanted, Runnable pulse)
-            throws IOException {
+    public static ScoreDoc @Nullable [] find(
+            Query query, List<Shard> shards, int wanted, KeptFinalists kept, Runnable pulse) throws IOException {
         BestScores best = new BestScores(wanted, pulse);
-        List<ScoreSearch> searches = new ArrayList<>();
+        List<Contest> contests = new ArrayList<>();
         for (Shard shard : shards) {
-            List<Formula> formulas = Formula.alternatives(shard.searcher().rewrite(query));
+            Query words = shard.searcher().rewrite(query);
+            List<Formula> formulas = Formula.alternatives(words);
             if (formulas == null) return null;
-            for (Formula formula : formulas) searches.add(new ScoreSearch(best, formula, shard));
+            contests.add(new Contest(best, shard, words, formulas));
         }
+        for (Contest contest : contests) contest.recall(kept);
+        contests.forEach(Contest::skipWhatCannotWin);
+        List<ScoreSearch> searches =
+                contests.stream().flatMap(contest -> contest.searches.stream()).toList();
         Intersection intersection = new Intersection();
         for (ScoreSearch next; (next = mostPromising(searches)) != null; ) next.runNextPass(intersection);
+        if (best.keeping) contests.forEach(contest -> contest.keep(kept));
         return best.podium.places().stream()
                 .map(place -> new ScoreDoc(place.doc(), scoreOf(place.key())))
                 .toArray(ScoreDoc[]::new);
@@ -56,17 +66,38 @@ public final class BestScores {
     }
 
     /** No lower score can get a place. */
-    float least() {
+    float bar() {
         return podium.isFull() ? scoreOf(podium.lastKey()) : 0;
+    }
+
+    /** No lower score is of interest. */
+    float least() {
+        return keeping ? bar() * SHARE_OF_A_FINALIST : bar();
     }
 
     /** The same for this document and all later ones, which may lose a tie. */
     float leastFrom(int doc) {
-        return podium.admits(podium.lastKey(), doc) ? least() : Math.nextUp(least());
+        return keeping || podium.admits(podium.lastKey(), doc) ? least() : Math.nextUp(least());
+    }
+
+    boolean isKeeping() {
+        return keeping;
+    }
+
+    void stopKeeping() {
+        keeping = false;
+    }
+
+    boolean admits(float score, int doc) {
+        return podium.admits(keyOf(score), doc);
     }
 
     void offer(float score, int doc) {
-        podium.offer(-(long) Float.floatToIntBits(score), doc);
+        podium.offer(keyOf(score), doc);
+    }
+
+    private static long keyOf(float score) {
+        return -(long) Float.floatToIntBits(score);
     }
 
     private static float scoreOf(long key) {

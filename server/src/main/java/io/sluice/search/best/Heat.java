@@ -54,6 +54,7 @@ final class Heat {
     }
 
     void run(LeafReaderContext segment, Finisher finisher) throws IOException {
+        if (needed(-1) > 0) size = 0;
         for (int word = 0; word < words.size() && size > 0; word++) score(word, segment);
         float[] own = new float[formula.words().size()];
         Arrays.fill(own, Formula.ABSENT);
@@ -74,10 +75,7 @@ final class Heat {
         NumericDocValues length = lengths[place];
         if (list == null || length == null) Arrays.fill(norms, 0, size, 1);
         else length.longValues(size, docs, norms, 1);
-        // No formula gives more than the sum of its words' scores.
-        double rest = 0;
-        for (ShardWord later : words.subList(place + 1, words.size())) rest += later.most();
-        float needed = (float) (best.least() / Passes.SLACK - rest);
+        float needed = needed(place);
         float[] own = scores[place];
         int kept = 0;
         for (int i = 0; i < size; i++) {
@@ -91,6 +89,13 @@ final class Heat {
             kept += sums[kept] >= needed ? 1 : 0;
         }
         size = kept;
+    }
+
+    /** What the words up to this place must add up to. No formula gives more than the sum of its words' scores. */
+    private float needed(int place) {
+        double rest = 0;
+        for (ShardWord later : words.subList(place + 1, words.size())) rest += later.most();
+        return (float) (best.least() / Passes.SLACK - rest);
     }
 
     private @Nullable PostingsEnum open(int place, LeafReaderContext segment) throws IOException {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermsEnum;
@@ -12,6 +13,7 @@ import org.apache.lucene.search.DocAndFloatFeatureBuffer;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.TermScorer;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link Passes} of one formula over one shard. */
@@ -21,6 +23,7 @@ final class ScoreSearch {
 
     private final BestScores best;
     private final Formula formula;
+    private final Contest contest;
     private final Shard shard;
 
     /** Those that the shard has, the weightiest first. */
@@ -29,10 +32,11 @@ final class ScoreSearch {
     private final Passes passes;
     private @Nullable Heat heat;
 
-    ScoreSearch(BestScores best, Formula formula, Shard shard) throws IOException {
+    ScoreSearch(BestScores best, Contest contest, Formula formula) throws IOException {
         this.best = best;
         this.formula = formula;
-        this.shard = shard;
+        this.contest = contest;
+        this.shard = contest.shard;
         float[] most = new float[formula.words().size()];
         Arrays.fill(most, Formula.ABSENT);
         for (int i = 0; i < most.length; i++) {
@@ -45,6 +49,11 @@ final class ScoreSearch {
         this.passes = new Passes(formula, most);
     }
 
+    void addScalesTo(Map<Formula.Word, KeptFinalists.Scale> scales) {
+        for (ShardWord word : words)
+            scales.put(formula.words().get(word.index()), new KeptFinalists.Scale(word.most(), word.meanLength()));
+    }
+
     float promise() {
         return passes.promise(best.least());
     }
@@ -54,7 +63,7 @@ final class ScoreSearch {
         List<ShardWord> wanted =
                 words.stream().filter(word -> Passes.has(set, word.index())).toList();
         boolean narrow = isWorthFilteringFirst(wanted);
-        for (LeafReaderContext segment : shard.searcher().getLeafContexts()) {
+        for (LeafReaderContext segment : contest.unsearched()) {
             if (wanted.size() == 1 && !narrow) findAlone(wanted.getFirst(), segment);
             else findTogether(wanted, narrow, segment, intersection);
         }
@@ -65,7 +74,7 @@ final class ScoreSearch {
         double found = docs;
         for (ShardWord word : wanted) found *= word.states().docFreq() / docs;
         long filtered = shard.sieve().scanLength();
-        return filtered < docs / 2 && filtered < found * (wanted.size() == 1 ? 0.5 : POSTINGS_A_SCORE);
+        return shard.sieve().narrows() && filtered < found * (wanted.size() == 1 ? 0.5 : POSTINGS_A_SCORE);
     }
 
     /** A document that has more words is offered with too low a score here, and with its own by another pass. */
@@ -84,7 +93,7 @@ final class ScoreSearch {
             if (batch.size == 0) return;
             float least = best.leastFrom(base + batch.docs[0]);
             for (int i = 0; i < batch.size; i++) {
-                if (batch.features[i] >= least) offer(batch.features[i], batch.docs[i], base, sieve);
+                if (batch.features[i] >= least) contest.offer(batch.features[i], batch.docs[i], segment, sieve);
             }
             scorer.setMinCompetitiveScore(best.leastFrom(base + batch.docs[batch.size - 1]));
         }
@@ -100,19 +109,24 @@ final class ScoreSearch {
             postings.add(term.postings(null, PostingsEnum.NONE));
         }
         if (narrow) postings.add(shard.sieve().narrowestIn(segment));
-        int base = shard.firstDoc() + segment.docBase;
+        score(segment, action -> intersection.forEach(postings, segment.reader().maxDoc(), best.pulse, action));
+    }
+
+    void score(int[] docs, LeafReaderContext segment) throws IOException {
+        score(segment, action -> {
+            for (int doc : docs) action.accept(doc);
+        });
+    }
+
+    private void score(LeafReaderContext segment, IOConsumer<Intersection.Action> docs) throws IOException {
         Sieve.Cursor sieve = shard.sieve().open(segment);
-        Heat.Finisher finisher = (doc, score) -> offer(score, doc, base, sieve);
+        Heat.Finisher finisher = (doc, score) -> contest.offer(score, doc, segment, sieve);
         if (heat == null) heat = new Heat(best, formula, words);
         Heat next = heat;
-        intersection.forEach(postings, segment.reader().maxDoc(), best.pulse, doc -> {
+        docs.accept(doc -> {
             if (next.add(doc)) next.run(segment, finisher);
         });
         next.run(segment, finisher);
         next.leaveSegment();
-    }
-
-    private void offer(float score, int doc, int base, Sieve.Cursor sieve) throws IOException {
-        if (score >= best.leastFrom(base + doc) && sieve.passes(doc)) best.offer(score, base + doc);
     }
 }

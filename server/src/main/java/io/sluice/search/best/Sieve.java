@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -36,14 +37,16 @@ public final class Sieve {
     private static final int MAX_TERMS_OF_A_SET = 16;
 
     /** @param share of the shard's documents that a scan led by it would step through. A poor guess only costs time */
-    private record Clause(Weight weight, boolean wanted, double share) {}
+    private record Clause(Query query, Weight weight, boolean wanted, double share) {}
 
+    private final List<LeafReaderContext> segments;
     private final int docs;
 
     /** The narrowest first. */
     private final List<Clause> clauses = new ArrayList<>();
 
     private Sieve(IndexSearcher shard, List<Query> required, List<Query> excluded) throws IOException {
+        this.segments = shard.getLeafContexts();
         this.docs = shard.getIndexReader().maxDoc();
         LeafReaderContext largest = shard.getLeafContexts().stream()
                 .max(Comparator.comparingInt(segment -> segment.reader().maxDoc()))
@@ -52,9 +55,9 @@ public final class Sieve {
             if (query instanceof MatchAllDocsQuery) continue;
             Weight weight = checker(query, shard);
             boolean unknown = query instanceof IndexOrDocValuesQuery;
-            clauses.add(new Clause(weight, true, largest == null || unknown ? 1 : shareIn(largest, weight)));
+            clauses.add(new Clause(query, weight, true, largest == null || unknown ? 1 : shareIn(largest, weight)));
         }
-        for (Query query : excluded) clauses.add(new Clause(checker(query, shard), false, 1));
+        for (Query query : excluded) clauses.add(new Clause(query, checker(query, shard), false, 1));
         clauses.sort(Comparator.comparingDouble(Clause::share));
     }
 
@@ -101,6 +104,25 @@ public final class Sieve {
         return clauses.isEmpty() ? docs : (long) (docs * clauses.getFirst().share);
     }
 
+    /** Whether the narrowest clause is worth reading as a list. */
+    boolean narrows() {
+        return !clauses.isEmpty() && clauses.getFirst().share < 0.5;
+    }
+
+    @Nullable
+    Term narrowingTerm() {
+        return narrows() && clauses.getFirst().query instanceof TermQuery term ? term.getTerm() : null;
+    }
+
+    /** Whether what it narrows down to, if anything, is what the segments were written with. A boolean can be amended. */
+    boolean narrowsForGood() {
+        Term term = narrowingTerm();
+        if (term == null) return !narrows();
+        return segments.stream()
+                .noneMatch(
+                        segment -> LiveSegment.of(segment.reader()).position().amends(term.field()));
+    }
+
     /** At least the documents that pass the narrowest clause, of which there must be one. */
     DocIdSetIterator narrowestIn(LeafReaderContext segment) throws IOException {
         return open(segment).open(0);
@@ -120,6 +142,11 @@ public final class Sieve {
         private Cursor(LeafReaderContext segment) {
             this.segment = segment;
             this.position = LiveSegment.of(segment.reader()).position();
+        }
+
+        /** Whether it passes the narrowing term, if there is one. */
+        boolean passesNarrowing(int doc) throws IOException {
+            return narrowingTerm() == null || matches(0, doc);
         }
 
         boolean passes(int doc) throws IOException {

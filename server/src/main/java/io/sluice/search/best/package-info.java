@@ -1,7 +1,7 @@
 /**
  * Finds the first hits of large shards without visiting most matches. {@link io.sluice.search.best.BestScores} does so for
- * words, and {@link io.sluice.search.best.BestValues} for a sort by a number. Both give exactly what Lucene would, and
- * keep nothing between searches. journal/best-hits.md has the measurements.
+ * words, and {@link io.sluice.search.best.BestValues} for a sort by a number. Both give exactly what Lucene would.
+ * journal/best-hits.md has the measurements.
  */
 @NullMarked
 package io.sluice.search.best;

@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.search.best.BestScores;
 import io.sluice.search.best.BestValues;
+import io.sluice.search.best.KeptFinalists;
 import io.sluice.search.best.Shard;
 import io.sluice.search.best.Sieve;
 import io.sluice.search.best.ValueOrder;
@@ -37,10 +38,10 @@ final class BestHits {
         return large && window <= MAX_WINDOW && !group.isShortlisted(query) ? new BestHits(group, query, window) : null;
     }
 
-    ScoreDoc @Nullable [] byScore() throws IOException {
+    ScoreDoc @Nullable [] byScore(KeptFinalists kept) throws IOException {
         Query words = query.scored;
         List<Shard> shards = words == null ? null : shards(query.filters);
-        return words == null || shards == null ? null : BestScores.find(words, shards, window, group::beat);
+        return words == null || shards == null ? null : BestScores.find(words, shards, window, kept, group::beat);
     }
 
     /** The documents to offer to the sort's collector. */

@@ -3,6 +3,7 @@ package io.sluice.search.lucene;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.search.best.KeptFinalists;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.request.SearchRequest;
@@ -70,7 +71,7 @@ final class HitFinder {
     }
 
     /** The total is exact if it is at most the limit. */
-    Matches find(int countLimit) throws IOException {
+    Matches find(int countLimit, KeptFinalists finalists) throws IOException {
         if (request.window() == 0) return counted(countLimit, List.of());
         if (plan.collapse != null) return counted(countLimit, collapsed(plan.collapse));
         if (pageEnd != null && !pageEnd.isExact()) {
@@ -78,7 +79,7 @@ final class HitFinder {
             group.scan(plan.hitQuery, pageEnd.onlyLater(collector));
             return counted(countLimit, hits(collector.topDocs().scoreDocs));
         }
-        ScoreDoc[] best = best();
+        ScoreDoc[] best = best(finalists);
         if (best != null)
             // A page that is not full has every match.
             return best.length < request.window() && pageEnd == null
@@ -96,10 +97,10 @@ final class HitFinder {
     }
 
     /** Null if the matches must be scanned. */
-    private ScoreDoc @Nullable [] best() throws IOException {
+    private ScoreDoc @Nullable [] best(KeptFinalists finalists) throws IOException {
         BestHits best = BestHits.of(group, plan.hitQuery, request.window());
         if (best == null) return null;
-        if (plan.sort.isEmpty()) return after == null ? best.byScore() : null;
+        if (plan.sort.isEmpty()) return after == null ? best.byScore(finalists) : null;
         int[] contenders = best.contenders(sort(), pageEnd == null ? null : pageEnd.values()[0]);
         if (contenders == null) return null;
         TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);

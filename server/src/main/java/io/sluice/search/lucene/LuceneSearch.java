@@ -8,6 +8,7 @@ import io.sluice.search.aggregation.Scope;
 import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.search.aggregation.SegmentTerms;
 import io.sluice.search.aggregation.Workspace;
+import io.sluice.search.best.KeptFinalists;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.message.Findings;
@@ -48,6 +49,7 @@ public final class LuceneSearch {
 
     private final MemoryShares memory;
     private final Plans plans;
+    private final KeptFinalists finalists;
     private final SegmentTerms terms;
     private final SegmentColumns columns;
     private final LRUQueryCache filters;
@@ -58,6 +60,7 @@ public final class LuceneSearch {
 
     public LuceneSearch(MemoryShares memory) {
         this.memory = memory;
+        this.finalists = new KeptFinalists(memory.finalists());
         this.plans = new Plans(memory.plans());
         this.terms = new SegmentTerms(memory.facetTerms());
         this.columns = new SegmentColumns(memory.columns());
@@ -191,7 +194,8 @@ public final class LuceneSearch {
                     pulse.hold(Math.min(request.window(), docs)
                             * Hit.memoryBytes(request.sort().size()));
                     try (ShardGroup group = new ShardGroup(shards)) {
-                        found.add(new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit));
+                        found.add(
+                                new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit, finalists));
                     }
                 }
             }

@@ -13,7 +13,11 @@ public record MemoryShares(long heapBytes) {
     }
 
     long plans() {
-        return heapBytes / 64;
+        return heapBytes / 128;
+    }
+
+    long finalists() {
+        return heapBytes / 128;
     }
 
     long facetTerms() {

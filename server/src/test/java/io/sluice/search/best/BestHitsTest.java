@@ -3,6 +3,7 @@ package io.sluice.search.best;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -22,6 +23,7 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.MultiBits;
 import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -41,6 +43,7 @@ import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TopFieldCollectorManager;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,22 +80,79 @@ class BestHitsTest {
 
     @Test
     void wordsScoreAsInLucene() throws IOException {
+        KeptFinalists kept = new KeptFinalists(1 << 20);
         int taken = 0;
-        for (int round = 0; round < ROUNDS; round++) {
-            Query words = words(2);
-            List<Query> filters = some(BestHitsTest::filter);
-            List<Query> exclusions = RANDOM.nextInt(5) == 0 ? List.of(filter()) : List.of();
-            int wanted = pick(1, 10, 10, 150);
-            ScoreDoc[] found = BestScores.find(words, shard(filters, exclusions), wanted, () -> {});
-            if (found == null) continue;
-            taken++;
-            Query whole = whole(words, filters, exclusions);
-            var everyMatch = new TopScoreDocCollectorManager(wanted, Integer.MAX_VALUE);
-            assertThat(Arrays.toString(found))
-                    .as("%d of %s", wanted, whole)
-                    .isEqualTo(Arrays.toString(searcher.search(whole, everyMatch).scoreDocs));
-        }
+        for (int round = 0; round < ROUNDS; round++) taken += check(searcher, words(2), kept) ? 1 : 0;
         assertThat(taken).isGreaterThan(ROUNDS / 2);
+    }
+
+    /** The new documents move every statistic, some steps by far more than a real shard's ever do. */
+    @Test
+    void keptFinalistsFollowShiftingScoresInEitherDirection() throws IOException {
+        KeptFinalists kept = new KeptFinalists(1 << 24);
+        List<Query> queries = Stream.generate(() -> words(2)).limit(60).toList();
+        List<DirectoryReader> views = new ArrayList<>();
+        var config = new IndexWriterConfig(new WhitespaceAnalyzer()).setMergeScheduler(new SerialMergeScheduler());
+        try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
+            for (int i = 0; i < 10_000; i++) writer.addDocument(document(true));
+            for (int step = 0; step < 40; step++) {
+                String often = pick(word(), "w1", "w2", "w3", "w5") + " ";
+                for (int i = pick(1, 5, 50, 400); i > 0; i--) {
+                    writer.addDocument(document(true));
+                    writer.addDocument(List.of(
+                            new TextField(pick("title", "body"), often.repeat(pick(1, 1, 200)), Field.Store.NO)));
+                }
+                writer.deleteDocuments(new Term("title", "w" + (5 + RANDOM.nextInt(300))));
+                views.add(DirectoryReader.open(writer));
+                for (Query query : queries)
+                    check(
+                            new IndexSearcher(pick(views.getLast(), views.get(RANDOM.nextInt(views.size())))),
+                            query,
+                            kept);
+            }
+        } finally {
+            IOUtils.close(views);
+        }
+    }
+
+    /** More documents make every word rarer, which lifts a boosted common word most. */
+    @Test
+    void aDocumentThatWasFarBehindCanOvertakeTheFinalists() throws IOException {
+        KeptFinalists kept = new KeptFinalists(1 << 20);
+        Query words = new BooleanQuery.Builder()
+                .add(new TermQuery(new Term("word", "rare")), Occur.SHOULD)
+                .add(new BoostQuery(new TermQuery(new Term("word", "common")), 3), Occur.SHOULD)
+                .build();
+        List<Integer> winners = new ArrayList<>();
+        var config = new IndexWriterConfig().setMergePolicy(NoMergePolicy.INSTANCE);
+        try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
+            for (int step = 0; step < 30; step++) {
+                for (int i = 0; i < 200; i++) {
+                    String word = step > 0 ? "other" : i == 0 ? "rare" : "common";
+                    writer.addDocument(List.of(new StringField("word", word, Field.Store.NO)));
+                }
+                try (DirectoryReader view = DirectoryReader.open(writer)) {
+                    List<Shard> shard = shard(new IndexSearcher(view), List.of(), List.of());
+                    winners.add(BestScores.find(words, shard, 1, kept, () -> {})[0].doc);
+                }
+            }
+        }
+        assertThat(winners).startsWith(0, 0).endsWith(1);
+    }
+
+    /** Returns whether the query was one for it. */
+    private static boolean check(IndexSearcher searcher, Query words, KeptFinalists kept) throws IOException {
+        List<Query> filters = some(BestHitsTest::filter);
+        List<Query> exclusions = RANDOM.nextInt(5) == 0 ? List.of(filter()) : List.of();
+        int wanted = pick(1, 10, 10, 150);
+        ScoreDoc[] found = BestScores.find(words, shard(searcher, filters, exclusions), wanted, kept, () -> {});
+        if (found == null) return false;
+        Query whole = whole(words, filters, exclusions);
+        var everyMatch = new TopScoreDocCollectorManager(wanted, Integer.MAX_VALUE);
+        assertThat(Arrays.toString(found))
+                .as("%d of %s", wanted, whole)
+                .isEqualTo(Arrays.toString(searcher.search(whole, everyMatch).scoreDocs));
+        return true;
     }
 
     @Test
@@ -109,7 +169,7 @@ class BestHitsTest {
                                 whole, new TopFieldCollectorManager(sort, wanted, after, Integer.MAX_VALUE))
                         .scoreDocs;
                 ValueOrder order = ValueOrder.of(sort, after == null ? null : after.fields[0], filters);
-                int[] contenders = BestValues.find(order, shard(filters, List.of()), wanted, () -> {});
+                int[] contenders = BestValues.find(order, shard(searcher, filters, List.of()), wanted, () -> {});
                 if (contenders != null) {
                     taken++;
                     List<Integer> docs = Arrays.stream(contenders).boxed().toList();
@@ -129,7 +189,8 @@ class BestHitsTest {
         assertThat(taken).isGreaterThan(ROUNDS / 2);
     }
 
-    private static List<Shard> shard(List<Query> filters, List<Query> exclusions) throws IOException {
+    private static List<Shard> shard(IndexSearcher searcher, List<Query> filters, List<Query> exclusions)
+            throws IOException {
         return List.of(new Shard(searcher, 0, Sieve.of(searcher, filters, exclusions)));
     }
 
