@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -39,7 +40,7 @@ final class CatalogClients {
     private static final Pattern MARK = Pattern.compile("mark-\\d+");
 
     static final IndexMetadata RULES =
-            index("rules", 1, 8_000, "{'dynamic': false, 'properties': {" + limitedFields() + "}}");
+            index("rules", 1, 8_000, "{'dynamic': false, 'properties': {'n': {'type': 'long'}, " + limitedFields() + "}}");
     static final IndexMetadata MARKS = index("marks", 1, 1_000, "{'properties': {'number': {'type': 'long'}}}");
 
     private final World world;
@@ -72,10 +73,10 @@ final class CatalogClients {
     /** Records what a copy of {@link #RULES} serves, which has every write that was acknowledged before a time. */
     void readRules(LuceneNode.Run run, ShardView view, long completeUntil) throws IOException {
         Map<String, Integer> marks = new TreeMap<>();
-        Recorder.documents(view, MatchAllDocsQuery.INSTANCE).forEach(found -> marks.put(found.id(), 0));
+        Recorder.documents(view, MatchAllDocsQuery.INSTANCE).forEach(found -> marks.put(markOf(found), 0));
         for (int step = 0; step < STEPS; step++) {
             for (StoredDocument found : Recorder.documents(view, new TermQuery(new Term("f" + step, "lantern"))))
-                marks.merge(found.id(), 1 << step, Integer::sum);
+                marks.merge(markOf(found), 1 << step, Integer::sum);
         }
         record.add(new Event.Reading(record.call(run, record.now(), null), RULES.name(), completeUntil, marks));
     }
@@ -96,7 +97,16 @@ final class CatalogClients {
         String id = "doc-" + ++names;
         ObjectNode source = Json.object();
         for (int step = 0; step < STEPS; step++) source.put("f" + step, "lantern");
-        put(run, RULES, id, Condition.NONE, source, call -> new Event.Attempt(call, RULES.name(), id));
+        if (world.chance(0.7)) {
+            put(run, RULES, id, Condition.NONE, source, call -> new Event.Attempt(call, RULES.name(), id));
+            return;
+        }
+        // An update of a number must index the whole document by the rules of its own time.
+        send(run, RULES, new Operation(id, null, Condition.NONE, new Operation.Index(Json.toBytes(source.put("n", 0)))), _ -> {});
+        Operation update = new Operation(id, null, Condition.NONE, new Operation.Update(Json.toBytes(Map.of("n", 1)), null, true, false));
+        run.fibers.deliver(
+                world.random().nextLong(12_000),
+                () -> send(run, RULES, update, call -> record.add(new Event.Attempt(call, RULES.name(), id + "+"))));
     }
 
     /** An even step maps its field, and an odd one lifts its field's limit. */
@@ -176,7 +186,7 @@ final class CatalogClients {
                 id,
                 Condition.NONE,
                 Json.object(),
-                call -> late ? new Event.LateWrite(call, passing.name()) : new Event.Attempt(call, passing.name(), id));
+                call -> late ? new Event.Forbidden(call, Event.Ban.DELETED_INDEX, passing.name()) : new Event.Attempt(call, passing.name(), id));
     }
 
     private static @Nullable IndexMetadata passingIndex(LuceneNode.Run run) {
@@ -193,13 +203,17 @@ final class CatalogClients {
             Condition condition,
             ObjectNode source,
             Function<Event.Call, Event> event) {
-        IndexMetadata known = Objects.requireNonNullElse(run.catalog.current().byUuid(index.uuid()), index);
         Operation operation = new Operation(id, null, condition, new Operation.Index(Json.toBytes(source)));
-        record.execute(
-                run,
-                List.of(WriteRouter.Item.of(known, operation)),
-                WriteRouter.Refresh.NO,
-                (_, call, _) -> record.add(event.apply(call)));
+        send(run, index, operation, call -> record.add(event.apply(call)));
+    }
+
+    private void send(LuceneNode.Run run, IndexMetadata index, Operation operation, Consumer<Event.Call> listener) {
+        IndexMetadata known = Objects.requireNonNullElse(run.catalog.current().byUuid(index.uuid()), index);
+        record.execute(run, List.of(WriteRouter.Item.of(known, operation)), WriteRouter.Refresh.NO, (_, call, _) -> listener.accept(call));
+    }
+
+    private static String markOf(StoredDocument document) {
+        return document.id() + (Json.parse(document.source()).path("n").asInt() == 1 ? "+" : "");
     }
 
     private static String limitedFields() {

@@ -1,6 +1,5 @@
 package io.sluice.sim;
 
-import io.micrometer.core.instrument.Timer;
 import io.sluice.runtime.Scheduler;
 import java.lang.reflect.Constructor;
 import java.util.Collections;

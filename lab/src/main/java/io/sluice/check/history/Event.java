@@ -141,8 +141,14 @@ public sealed interface Event {
         public static final int DOCUMENTS = 12;
     }
 
-    /** A write that was sent after the deletion of its index was acknowledged. */
-    record LateWrite(Call call, String index) implements Event {}
+    /** Why a write must not be applied. Each was acknowledged before the write was sent. */
+    enum Ban {
+        DELETED_INDEX,
+        WRITE_BLOCK,
+        NEWER_DELETE
+    }
+
+    record Forbidden(Call call, Ban ban, String target) implements Event {}
 
     /** A node of a healthy cluster was stopped with SIGTERM, and started again. No other fault ran until the end. */
     record PlannedStop(String node, long start, long end) implements Event {}

@@ -110,8 +110,14 @@ public final class Judge {
         grouped(AliasRead.class, AliasRead::alias)
                 .forEach((alias, reads) ->
                         reads.forEach(new AliasJudge(steps.getOrDefault(alias, List.of()), verdict, limits)::judge));
-        for (Event.LateWrite write : all(Event.LateWrite.class))
-            verdict.check(Rule.DELETED_TAKES_NO_WRITE, write.call().status() / 100 != 2, write);
+        for (Event.Forbidden write : all(Event.Forbidden.class)) {
+            Rule rule = switch (write.ban()) {
+                case DELETED_INDEX -> Rule.DELETED_TAKES_NO_WRITE;
+                case WRITE_BLOCK -> Rule.BLOCKED_TAKES_NO_WRITE;
+                case NEWER_DELETE -> Rule.DELETE_IS_REMEMBERED;
+            };
+            verdict.check(rule, write.call().status() / 100 != 2, write);
+        }
     }
 
     private void judgeStore(List<Search> answered) {

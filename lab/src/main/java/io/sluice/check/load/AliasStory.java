@@ -45,17 +45,26 @@ final class AliasStory {
     private void replace(int generation) {
         String old = index(generation - 1);
         build(generation);
+        if (random.nextBoolean()) block(old);
         boolean inOneStep = generation > 1 && random.nextInt(3) == 0;
         swap(
                 generation,
                 inOneStep
                         ? "{'remove_index': {'index': '%s'}},".formatted(old)
                         : "{'remove': {'index': '%s', 'alias': '%s'}},".formatted(old, alias));
-        if (errands.delete(old)) {
-            for (Call call : errands.bulk(errands.anyNode(), old, Map.of("late", "{}"), false)
-                    .values()) errands.history.add(new Event.LateWrite(call, old));
-        }
+        if (errands.delete(old)) writeDespite(Event.Ban.DELETED_INDEX, errands.anyNode(), old);
         Errands.pause(random.nextInt(5000));
+    }
+
+    private void block(String index) {
+        Http node = errands.anyNode();
+        if (Errands.send(node, "PUT", "/" + index + "/_settings?timeout=5s", "{'blocks.write': true}").ok())
+            writeDespite(Event.Ban.WRITE_BLOCK, node, index);
+    }
+
+    private void writeDespite(Event.Ban ban, Http node, String index) {
+        for (Call call : errands.bulk(node, index, Map.of("late", "{}"), false).values())
+            errands.history.add(new Event.Forbidden(call, ban, index));
     }
 
     private void build(int generation) {

@@ -26,6 +26,9 @@ final class Errands {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final Duration PAUSE = Duration.ofMillis(300);
 
+    /** A query adds this to the score of a document that was updated, whose mark is then its id and a plus. */
+    static final int UPDATED = 1 << 20;
+
     /** A step still fails, long after the faults have ended. */
     static final class Stuck extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -124,8 +127,10 @@ final class Errands {
         Answer answer = send(
                 node, "POST", "/" + index + "/_search", "{'size': 10000, '_source': false, 'query': " + query + "}");
         Map<String, Integer> found = new TreeMap<>();
-        for (JsonNode hit : answer.body().at("/hits/hits"))
-            found.put(hit.path("_id").asText(), hit.path("_score").asInt());
+        for (JsonNode hit : answer.body().at("/hits/hits")) {
+            int score = hit.path("_score").asInt();
+            found.put(hit.path("_id").asText() + (score >= UPDATED ? "+" : ""), score % UPDATED);
+        }
         if (answer.ok()) history.add(new Reading(answer.call(), index, completeUntil, found));
         return answer;
     }

@@ -51,10 +51,12 @@ public final class Http {
 
         /** The call with the outcome of one item of a bulk, if the bulk was answered. */
         Call callOfItem(int position) {
-            if (!ok()) return call;
-            JsonNode item = item(position);
-            return new Call(
-                    call.node(), call.start(), call.end(), item.path("status").asInt(), error(item));
+            return ok() ? part(item(position)).call() : call;
+        }
+
+        /** One of the answers that it holds, which has a status of its own. */
+        Answer part(JsonNode part) {
+            return new Answer(new Call(call.node(), call.start(), call.end(), part.path("status").asInt(), error(part)), part);
         }
 
         JsonNode item(int position) {

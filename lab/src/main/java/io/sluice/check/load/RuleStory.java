@@ -1,5 +1,7 @@
 package io.sluice.check.load;
 
+import io.sluice.check.history.Event.Attempt;
+import java.util.TreeMap;
 import io.sluice.check.history.Event.Step;
 import io.sluice.check.load.Http.Answer;
 import java.util.List;
@@ -20,6 +22,8 @@ import java.util.stream.Stream;
 final class RuleStory {
     private static final int STEPS = 10;
     private static final int WRITERS = 2;
+    private static final int UPDATES = 60;
+    private static final String SOURCE = "{'n': 0, " + eachStep(_ -> "'f#': 'lantern'") + "}";
 
     /** In each text, {@code #} is the step's number. */
     private enum Kind {
@@ -65,8 +69,8 @@ final class RuleStory {
                         () -> random.nextInt(3) == 0 ? Kind.NEW_FIELD : Traffic.any(List.of(Kind.values()), random))
                 .limit(STEPS)
                 .toList();
-        query = "{'bool': {'filter': {'match_all': {}}, 'should': [%s]}}"
-                .formatted(eachStep(step ->
+        query = "{'bool': {'filter': {'match_all': {}}, 'should': [{'constant_score': {'filter': {'term': {'n': 1}}, 'boost': %d}}, %s]}}"
+                .formatted(Errands.UPDATED, eachStep(step ->
                         "{'constant_score': {'filter': %s, 'boost': %d}}".formatted(kinds.get(step).probe, 1 << step)));
     }
 
@@ -74,6 +78,7 @@ final class RuleStory {
         create();
         try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int i = 0; i < WRITERS; i++) clients.execute(this::write);
+            clients.execute(this::update);
             try {
                 for (int step = 0; step < STEPS && (step == 0 || !errands.ending()); step++) {
                     Errands.pause(random.nextInt(500, 4000));
@@ -98,7 +103,7 @@ final class RuleStory {
     private void create() {
         errands.create(index, """
                 'settings': {'number_of_shards': 3, 'refresh_interval': '15s', 'analysis': {'filter': {%s}, 'analyzer': {%s}}},
-                'mappings': {'dynamic': false, 'properties': {%s}}""".formatted(
+                'mappings': {'dynamic': false, 'properties': {'n': {'type': 'long'}, %s}}""".formatted(
                         eachStep(_ -> "'cut#': {'type': 'truncate', 'length': 2}"),
                         eachStep(_ -> "'a#': {'tokenizer': 'keyword', 'filter': ['cut#']}"),
                         eachStep(step -> "'to#': {'type': 'keyword'}"
@@ -132,10 +137,23 @@ final class RuleStory {
     }
 
     private void write() {
-        String source = "{" + eachStep(_ -> "'f#': 'lantern'") + "}";
         while (writing) {
-            errands.insert(errands.anyNode(), index, Map.of(errands.name("doc"), source));
+            errands.insert(errands.anyNode(), index, Map.of(errands.name("doc"), SOURCE));
             Errands.pause(100);
+        }
+    }
+
+    /** An update of one number must index the whole document by the rules of its own time. */
+    private void update() {
+        Map<String, String> sources = new TreeMap<>();
+        while (sources.size() < UPDATES) sources.put(errands.name("doc"), SOURCE);
+        errands.bulk(errands.anyNode(), index, sources, true);
+        for (String id : sources.keySet()) {
+            if (!writing) return;
+            String path = "/" + index + "-in/_update/" + id + "?require_alias=true";
+            Answer answer = Errands.send(errands.anyNode(), "POST", path, "{'doc': {'n': 1}}");
+            errands.history.add(new Attempt(answer.call(), index, id + "+"));
+            Errands.pause(400);
         }
     }
 

@@ -63,6 +63,14 @@ final class Searcher {
         record(asked, question, node.send("POST", path(asked), question.toBody().toString()));
     }
 
+    /** Several questions in one {@code _msearch}. */
+    void selectAll(Http node, List<Shard> all, List<Question> questions) {
+        String lines = questions.stream().map(question -> "{}\n" + question.toBody() + "\n").collect(Collectors.joining());
+        Answer answer = node.send("POST", "/" + all.getFirst().index() + "/_msearch?checkpoints=true", lines);
+        for (int i = 0; i < questions.size(); i++)
+            record(all, questions.get(i), answer.ok() ? answer.part(answer.body().path("responses").required(i)) : answer);
+    }
+
     /**
      * Opens a point in time on a whole index, and later reads it page by page and asks it a question. It must answer as a
      * search would have at its opening.
