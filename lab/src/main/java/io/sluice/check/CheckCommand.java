@@ -108,6 +108,7 @@ public final class CheckCommand implements Callable<Integer> {
                         "--node-arg=--cleanup-grace=" + grace.toMillis() + "ms",
                         "--node-arg=--replace-after=15s",
                         "--node-arg=--slow-start=10s",
+"--node-arg=--warm-up-rounds=2",
                         "--store-arg=--seed=" + load.seed),
                 kinds);
         Load clients = new Load("check", history, rig.nodes(), load.shards);

@@ -25,7 +25,7 @@ final class Network implements Closeable {
 
     private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
     private static final int BACKLOG = 1000;
-    private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration POLL = Duration.ofMillis(25);
 
     private final IntFunction<String> ownerOfPort;
     private final List<Cut> cuts = new CopyOnWriteArrayList<>();
@@ -37,12 +37,12 @@ final class Network implements Closeable {
         this.ownerOfPort = ownerOfPort;
     }
 
-    /** Returns the address that leads to a process's port. */
-    String proxy(String name, int port) {
+    /** Returns an address that leads to a process's port, for that caller alone or for any. */
+    String proxy(String name, int port, @Nullable String caller) {
         try {
             ServerSocket listener = new ServerSocket(0, BACKLOG, LOOPBACK);
             listeners.add(listener);
-            Thread.startVirtualThread(() -> accept(listener, name, port));
+            Thread.startVirtualThread(() -> accept(listener, name, port, caller));
             return LOOPBACK.getHostAddress() + ":" + listener.getLocalPort();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -70,11 +70,11 @@ final class Network implements Closeable {
         reset();
     }
 
-    private void accept(ServerSocket listener, String name, int port) {
+    private void accept(ServerSocket listener, String name, int port, @Nullable String callerName) {
         try {
             while (true) {
                 Socket caller = listener.accept();
-                Thread.startVirtualThread(() -> new Connection(caller, name).run(port));
+                Thread.startVirtualThread(() -> new Connection(caller, callerName, name).run(port));
             }
         } catch (IOException e) {
             if (!listener.isClosed()) throw new UncheckedIOException(e);
@@ -87,7 +87,8 @@ final class Network implements Closeable {
         private final String calleeName;
         private @Nullable String callerName;
 
-        Connection(Socket caller, String calleeName) {
+        Connection(Socket caller, @Nullable String callerName, String calleeName) {
+            this.callerName = callerName;
             this.caller = caller;
             this.calleeName = calleeName;
         }
@@ -121,10 +122,13 @@ final class Network implements Closeable {
         }
 
         private void awaitOpen(boolean forward) {
-            while (!cuts.isEmpty()
-                    && cuts.contains(forward ? new Cut(callerName(), calleeName) : new Cut(calleeName, callerName()))) {
+            while (cuts.stream().anyMatch(cut -> holdsBack(cut, forward))) {
                 LockSupport.parkNanos(POLL.toNanos());
             }
+        }
+
+        private boolean holdsBack(Cut cut, boolean forward) {
+            return calleeName.equals(forward ? cut.to() : cut.from()) && callerName().equals(forward ? cut.from() : cut.to());
         }
 
         /** Looking it up is slow, so only connections that meet a cut pay for it. */

@@ -36,7 +36,7 @@ public final class Rig implements Closeable {
     final HistoryFile history;
     private final Path directory;
     private final Path journal;
-    private final Map<String, String> proxies = new HashMap<>();
+    private final List<Member> services = new ArrayList<>();
     private final List<String> storeRules = new ArrayList<>();
     private final Set<String> claimed = new HashSet<>();
     private final Thread killOnExit = new Thread(this::killAll);
@@ -148,7 +148,7 @@ public final class Rig implements Closeable {
     @Override
     public void close() throws IOException {
         if (follower != null) follower.close();
-        if (!proxies.isEmpty()) killAll();
+        if (!services.isEmpty()) killAll();
         if (smallDisk != null) smallDisk.close();
         Runtime.getRuntime().removeShutdownHook(killOnExit);
         network.close();
@@ -176,17 +176,20 @@ public final class Rig implements Closeable {
         return new Member(node.name(), node.role(), 0, node.url(), dataDir, node.log(), arguments, environment);
     }
 
-    /** The store and the coordinators come first, so their proxies exist when a node needs them. */
+    /** The store and the coordinators come first, so each node can be given its own way to them. */
     private Member wire(Member member, boolean settableClocks) {
         if (member.role() != Role.NODE) {
-            proxies.put(member.url().split("//", -1)[1], network.proxy(member.name(), member.port()));
+            services.add(member);
             return member;
         }
         List<String> arguments = new ArrayList<>(member.arguments());
-        proxies.forEach(
-                (address, proxy) -> arguments.replaceAll(argument -> argument.replaceAll(address + "\\b", proxy)));
+        for (Member service : services) {
+            String address = service.url().split("//", -1)[1];
+            String proxy = network.proxy(service.name(), service.port(), member.name());
+            arguments.replaceAll(argument -> argument.replaceAll(address + "\\b", proxy));
+        }
         int transportPort = Integer.parseInt(arguments.get(arguments.indexOf("--transport-port") + 1));
-        arguments.add("--advertise=" + network.proxy(member.name(), transportPort));
+        arguments.add("--advertise=" + network.proxy(member.name(), transportPort, null));
         Map<String, String> environment = new HashMap<>(member.environment());
         if (settableClocks && NODES_WITH_SETTABLE_CLOCKS.contains(member.name()))
             environment.putAll(clocks.environment(member.name()));
