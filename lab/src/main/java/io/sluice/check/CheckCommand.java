@@ -10,6 +10,7 @@ import io.sluice.check.history.HistoryFile;
 import io.sluice.check.judge.Judge;
 import io.sluice.check.judge.Limits;
 import io.sluice.check.judge.Verdict;
+import io.sluice.check.load.Http;
 import io.sluice.check.load.Load;
 import io.sluice.json.Json;
 import io.sluice.launch.PortBlock;
@@ -108,7 +109,7 @@ public final class CheckCommand implements Callable<Integer> {
                         "--node-arg=--cleanup-grace=" + grace.toMillis() + "ms",
                         "--node-arg=--replace-after=15s",
                         "--node-arg=--slow-start=10s",
-"--node-arg=--warm-up-rounds=2",
+                        "--node-arg=--warm-up-rounds=2",
                         "--store-arg=--seed=" + load.seed),
                 kinds);
         Load clients = new Load("check", history, rig.nodes(), load.shards);
@@ -127,6 +128,9 @@ public final class CheckCommand implements Callable<Integer> {
         Instant deadline = Instant.now().plus(grace.multipliedBy(CLEANUP_GRACE_PERIODS));
         while (Instant.now().isBefore(deadline) && !isCleanAndAtRest(rig, limits)) Thread.sleep(grace);
         history.add(new Event.Quiet(start, HistoryFile.now(), rig.unfinishedUploads()));
+        for (Http node : rig.nodes())
+            node.metric("sluice_request_memory_used_bytes")
+                    .ifPresent(bytes -> history.add(new Event.Held(node.name(), bytes)));
         rig.reviveCrashed();
     }
 
@@ -134,7 +138,10 @@ public final class CheckCommand implements Callable<Integer> {
     private static boolean isCleanAndAtRest(Rig rig, Limits limits) throws IOException {
         long restingSince = HistoryFile.now() - RESTING_GRACE_PERIODS * limits.grace();
         List<Event> events = rig.storeEvents();
-        return events.stream().noneMatch(event -> event instanceof Event.Stored stored && stored.time() > restingSince)
+        return events.stream()
+                        .noneMatch(event -> event instanceof Event.Stored stored
+                                && !stored.isProbe()
+                                && stored.time() > restingSince)
                 && Judge.garbage(events, limits).isEmpty()
                 && rig.unfinishedUploads() == 0;
     }

@@ -1,6 +1,5 @@
 package io.sluice.sim;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -39,8 +39,8 @@ final class CatalogClients {
     private static final int STEPS = 20;
     private static final Pattern MARK = Pattern.compile("mark-\\d+");
 
-    static final IndexMetadata RULES =
-            index("rules", 1, 8_000, "{'dynamic': false, 'properties': {'n': {'type': 'long'}, " + limitedFields() + "}}");
+    static final IndexMetadata RULES = index(
+            "rules", 1, 8_000, "{'dynamic': false, 'properties': {'n': {'type': 'long'}, " + limitedFields() + "}}");
     static final IndexMetadata MARKS = index("marks", 1, 1_000, "{'properties': {'number': {'type': 'long'}}}");
 
     private final World world;
@@ -102,8 +102,13 @@ final class CatalogClients {
             return;
         }
         // An update of a number must index the whole document by the rules of its own time.
-        send(run, RULES, new Operation(id, null, Condition.NONE, new Operation.Index(Json.toBytes(source.put("n", 0)))), _ -> {});
-        Operation update = new Operation(id, null, Condition.NONE, new Operation.Update(Json.toBytes(Map.of("n", 1)), null, true, false));
+        send(
+                run,
+                RULES,
+                new Operation(id, null, Condition.NONE, new Operation.Index(Json.toBytes(source.put("n", 0)))),
+                _ -> {});
+        Operation update = new Operation(
+                id, null, Condition.NONE, new Operation.Update(Json.toBytes(Map.of("n", 1)), null, true, false));
         run.fibers.deliver(
                 world.random().nextLong(12_000),
                 () -> send(run, RULES, update, call -> record.add(new Event.Attempt(call, RULES.name(), id + "+"))));
@@ -186,7 +191,9 @@ final class CatalogClients {
                 id,
                 Condition.NONE,
                 Json.object(),
-                call -> late ? new Event.Forbidden(call, Event.Ban.DELETED_INDEX, passing.name()) : new Event.Attempt(call, passing.name(), id));
+                call -> late
+                        ? new Event.Forbidden(call, Event.Ban.DELETED_INDEX, passing.name())
+                        : new Event.Attempt(call, passing.name(), id));
     }
 
     private static @Nullable IndexMetadata passingIndex(LuceneNode.Run run) {
@@ -209,7 +216,11 @@ final class CatalogClients {
 
     private void send(LuceneNode.Run run, IndexMetadata index, Operation operation, Consumer<Event.Call> listener) {
         IndexMetadata known = Objects.requireNonNullElse(run.catalog.current().byUuid(index.uuid()), index);
-        record.execute(run, List.of(WriteRouter.Item.of(known, operation)), WriteRouter.Refresh.NO, (_, call, _) -> listener.accept(call));
+        record.execute(
+                run,
+                List.of(WriteRouter.Item.of(known, operation)),
+                WriteRouter.Refresh.NO,
+                (_, call, _) -> listener.accept(call));
     }
 
     private static String markOf(StoredDocument document) {

@@ -1,5 +1,7 @@
 package io.sluice.sim;
 
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
@@ -52,7 +54,9 @@ public final class SimNetwork {
                             node,
                             target,
                             () -> handler.handle(name, request).whenComplete((answer, failure) -> {
-                                if (failure != null)
+                                if (failure != null && Failures.unwrap(failure) instanceof SluiceException refusal)
+                                    send(node, name, self, () -> reply.completeExceptionally(refusal));
+                                else if (failure != null)
                                     world.after(0, () -> {
                                         throw new AssertionError(action.name() + " failed", failure);
                                     });

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** One fault, from breaking to healing. Each method says what it did, or nothing if another fault had its target. */
 final class Fault {
     private static final String HOSTILE = """
-            {"errorRate": %s, "lostReplyRate": %s, "lateWriteRate": %2$s, "cutBodyRate": %2$s, "listDelayMs": 30000}""";
+            {"errorRate": %s, "lostReplyRate": %s, "lateWriteRate": %2$s, "cutBodyRate": %2$s, "flipBitRate": %2$s, "listDelayMs": 30000}""";
 
     /** What happens while something is broken. */
     interface Meanwhile {

@@ -128,7 +128,8 @@ final class Network implements Closeable {
         }
 
         private boolean holdsBack(Cut cut, boolean forward) {
-            return calleeName.equals(forward ? cut.to() : cut.from()) && callerName().equals(forward ? cut.from() : cut.to());
+            return calleeName.equals(forward ? cut.to() : cut.from())
+                    && callerName().equals(forward ? cut.from() : cut.to());
         }
 
         /** Looking it up is slow, so only connections that meet a cut pay for it. */

@@ -20,6 +20,11 @@ import java.util.random.RandomGenerator;
 final class Ordeal {
     private static final Duration HEALING_LIMIT = Duration.ofSeconds(60);
     private static final int LAME_SECONDS = 35;
+    private static final List<String> LAMENESS = List.of(
+            "\"errorRate\": 1",
+            "\"errorRate\": 1, \"errorStatus\": 403",
+            "\"outage\": \"blackhole\"",
+            "\"flipBitRate\": 1");
 
     private final Rig rig;
     private final RandomGenerator random;
@@ -62,7 +67,7 @@ final class Ordeal {
     private String lameWriter(Fault fault) throws IOException, InterruptedException {
         String node = fault.any(fault.placement.primaryHolders());
         String rule =
-                Fault.rule(node, "PUT", fault.any(List.of(".", "/packs/", "/log/", "/head$")), "\"errorRate\": 1");
+                Fault.rule(node, "PUT", fault.any(List.of(".", "/packs/", "/log/", "/head$")), fault.any(LAMENESS));
         return fault.withRule(rule, () -> {
             long start = HistoryFile.now();
             if (!over.await(LAME_SECONDS, TimeUnit.SECONDS))

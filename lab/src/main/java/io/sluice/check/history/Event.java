@@ -170,11 +170,19 @@ public sealed interface Event {
     /** The cluster was left without writes or faults from {@code start}, and the store then had these uploads open. */
     record Quiet(long start, long end, long uploads) implements Event {}
 
+    /** What a node counted as held by requests, when the cluster was quiet. */
+    record Held(String node, long bytes) implements Event {}
+
     /** A write or delete that took effect in the store. */
     sealed interface Stored extends Event {
         long time();
 
         String key();
+
+        /** Nodes go on testing the store, however quiet they are. */
+        default boolean isProbe() {
+            return key().startsWith("probes/");
+        }
     }
 
     record Put(long time, String key) implements Stored {}

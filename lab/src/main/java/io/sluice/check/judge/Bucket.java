@@ -10,6 +10,8 @@ import io.sluice.check.history.Event.Slot;
 import io.sluice.check.history.Event.Stored;
 import io.sluice.id.CheckpointId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +20,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replays what the store did, and on the way judges what needs no client: P4, and P5 up to the grace period. */
@@ -75,19 +79,34 @@ final class Bucket {
                 .filter(timeline -> !timeline.published.isEmpty() && !timeline.deleted())
                 .forEach(timeline -> used.addAll(
                         timeline.published.lastEntry().getValue().manifest().keys()));
+        used.addAll(newestDefinitions());
         return objects.values().stream()
-                .filter(object -> !isPermanent(object) && !used.contains(object.key()))
+                .filter(object -> !isPermanent(object) && !object.isProbe() && !used.contains(object.key()))
                 .map(Stored::key)
                 .toList();
+    }
+
+    /** For each index that is not deleted. Their keys are {@code definitions/<uuid>/<version>-<tag>}. */
+    private Collection<String> newestDefinitions() {
+        Comparator<String> byVersion = Comparator.comparingLong(
+                key -> Long.parseLong(key.split("[/]", -1)[2].split("-", -1)[0]));
+        return objects.keySet().stream()
+                .filter(key -> key.startsWith("definitions/"))
+                .filter(key -> timelines.containsKey(indexOf(key) + ".0")
+                        && !timeline(indexOf(key) + ".0").deleted())
+                .collect(Collectors.toMap(Bucket::indexOf, key -> key, BinaryOperator.maxBy(byVersion)))
+                .values();
+    }
+
+    private static String indexOf(String definition) {
+        return definition.split("/", -1)[1];
     }
 
     private boolean isPermanent(Stored object) {
         return object instanceof Head
                 || object instanceof Owner
                 || (object instanceof Slot slot && slot.equals(seals.get(slot.writer())))
-                || object.key().startsWith("probes/")
-                || object.key().startsWith("definitions/")
-                || List.of("catalog", "probe").contains(object.key());
+                || object.key().equals("catalog");
     }
 
     private void store(Head head) {

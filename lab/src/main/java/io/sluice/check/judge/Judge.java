@@ -75,7 +75,14 @@ public final class Judge {
                 Ledger ledger = ledger(view.shard());
                 ledger.known.add(search.call().end(), view.maxSeqNo(), search);
                 if (learned.add(view.contents())) hits(view).forEach(doc -> ledger.saw(doc, search.call()));
+                hits(view).forEach(doc -> ledger.stoodAt(doc, view.maxSeqNo()));
             }
+        }
+        for (Get get : all(Get.class)) {
+            Doc doc = get.doc();
+            Ledger ledger = ledger(get.shard());
+            if (doc != null)
+                ledger.stoodAt(doc, ledger.known.before(get.call().start()).value());
         }
         ledgers.values().forEach(Ledger::finish);
     }
@@ -151,6 +158,9 @@ public final class Judge {
         ServiceJudge service = new ServiceJudge(all(Write.class), all(Get.class), all(Search.class), verdict);
         all(Event.PlannedStop.class).forEach(service::judge);
         all(Event.Lame.class).forEach(service::judge);
+        all(Event.Held.class)
+                .forEach(held ->
+                        verdict.check(Rule.MEMORY_IS_RETURNED, held.bytes() <= Limits.IDLE_REQUEST_BYTES, held));
         all(Event.Crash.class).forEach(crash -> verdict.check(Rule.NO_CRASH, false, crash));
         all(Event.Fault.class).forEach(_ -> verdict.count("faults"));
     }

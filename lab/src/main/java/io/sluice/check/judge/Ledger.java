@@ -54,6 +54,7 @@ final class Ledger {
     private final Map<String, Set<Listing>> listingsSeen = new HashMap<>();
     private final Map<Long, Listing> results = new HashMap<>();
     private final Map<String, List<Write>> inDoubtById = new HashMap<>();
+    private final Map<Long, Long> stoodUntil = new HashMap<>();
     private final TreeSet<Long> holes = new TreeSet<>();
 
     /** Sequence numbers that were known to be used. */
@@ -96,6 +97,11 @@ final class Ledger {
         if (write == null) return;
         learn(new Applied(write, doc.revision()), read);
         listingsSeen.computeIfAbsent(doc.stamp(), _ -> new HashSet<>()).add(doc.listing());
+    }
+
+    /** A read showed that the document had no later write up to this sequence number. */
+    void stoodAt(Doc doc, long seqNo) {
+        stoodUntil.merge(doc.revision().seqNo(), seqNo, Math::max);
     }
 
     private void learn(Applied applied, Call evidence) {
@@ -172,7 +178,8 @@ final class Ledger {
         List<Listing> listings = new ArrayList<>();
         for (String id : ids) {
             var last = historyOf(id).floorEntry(seqNo);
-            if (mayHide(id, last == null ? -1 : last.getKey(), seqNo, readBy, _ -> true)) return null;
+            long sureUntil = last == null ? -1 : Math.max(last.getKey(), stoodUntil.getOrDefault(last.getKey(), -1L));
+            if (mayHide(id, sureUntil, seqNo, readBy, _ -> true)) return null;
             if (last == null || last.getValue().deletes()) continue;
             Listing listing = results.get(last.getKey());
             if (listing == null) return null;

@@ -3,7 +3,7 @@ package io.sluice.check.judge;
 import java.time.Duration;
 
 /**
- * In microseconds.
+ * Times are in microseconds.
  *
  * @param clocks how far apart the clocks of the recorders and the store may be
  * @param grace the nodes' {@code --cleanup-grace}
@@ -16,6 +16,9 @@ public record Limits(long clocks, long grace) {
     static final long MARKER_LIFE = 60 * SECOND;
     /** The store notes a write's time before it has synced it, and so before readers can see it. */
     static final long COMMIT = 500 * MILLI;
+
+    /** The request that reads the figure is in it. */
+    static final long IDLE_REQUEST_BYTES = 64 << 10;
 
     public static Limits of(Duration clockTolerance, Duration cleanupGrace) {
         return new Limits(clockTolerance.toMillis() * MILLI, cleanupGrace.toMillis() * MILLI);

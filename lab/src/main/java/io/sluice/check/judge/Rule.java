@@ -45,6 +45,7 @@ public enum Rule {
     WRITES_LEAVE_A_LAME_NODE(Promise.SERVICE, false),
     RECOVERS(Promise.RECOVERY),
     NO_CRASH(Promise.RECOVERY, false),
+    MEMORY_IS_RETURNED(Promise.CLEANUP, false),
     BUCKET_IS_CLEAN(Promise.CLEANUP, false);
 
     final Promise promise;

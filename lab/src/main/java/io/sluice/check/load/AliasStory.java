@@ -58,8 +58,8 @@ final class AliasStory {
 
     private void block(String index) {
         Http node = errands.anyNode();
-        if (Errands.send(node, "PUT", "/" + index + "/_settings?timeout=5s", "{'blocks.write': true}").ok())
-            writeDespite(Event.Ban.WRITE_BLOCK, node, index);
+        if (Errands.send(node, "PUT", "/" + index + "/_settings?timeout=5s", "{'blocks.write': true}")
+                .ok()) writeDespite(Event.Ban.WRITE_BLOCK, node, index);
     }
 
     private void writeDespite(Event.Ban ban, Http node, String index) {

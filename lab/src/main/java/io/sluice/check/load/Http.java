@@ -16,8 +16,10 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -56,7 +58,14 @@ public final class Http {
 
         /** One of the answers that it holds, which has a status of its own. */
         Answer part(JsonNode part) {
-            return new Answer(new Call(call.node(), call.start(), call.end(), part.path("status").asInt(), error(part)), part);
+            return new Answer(
+                    new Call(
+                            call.node(),
+                            call.start(),
+                            call.end(),
+                            part.path("status").asInt(),
+                            error(part)),
+                    part);
         }
 
         JsonNode item(int position) {
@@ -111,6 +120,19 @@ public final class Http {
             if (e instanceof InterruptedException) Thread.currentThread().interrupt();
             int status = e instanceof ConnectException ? Event.NOT_SENT : Event.NO_ANSWER;
             return new Answer(new Call(name, start, HistoryFile.now(), status, e.toString()), Json.object());
+        }
+    }
+
+    /** Nothing if the node does not answer. */
+    public Optional<Long> metric(String metric) throws InterruptedException {
+        try {
+            return new String(exchange(request("GET", "/_metrics", "").build()).body(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith(metric))
+                    .map(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .findFirst();
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 

@@ -99,7 +99,8 @@ public final class Load {
         for (Runnable story : List.of(
                 ruleStories,
                 new AliasStory(errands, random.split())::run,
-                new RefusalStory(errands, random.split())::run, new DeletionStory(errands, random.split())::run)) {
+                new RefusalStory(errands, random.split())::run,
+                new DeletionStory(errands, random.split())::run)) {
             requests.execute(() -> {
                 try {
                     story.run();

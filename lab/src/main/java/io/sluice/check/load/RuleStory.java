@@ -1,11 +1,11 @@
 package io.sluice.check.load;
 
 import io.sluice.check.history.Event.Attempt;
-import java.util.TreeMap;
 import io.sluice.check.history.Event.Step;
 import io.sluice.check.load.Http.Answer;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
@@ -69,9 +69,12 @@ final class RuleStory {
                         () -> random.nextInt(3) == 0 ? Kind.NEW_FIELD : Traffic.any(List.of(Kind.values()), random))
                 .limit(STEPS)
                 .toList();
-        query = "{'bool': {'filter': {'match_all': {}}, 'should': [{'constant_score': {'filter': {'term': {'n': 1}}, 'boost': %d}}, %s]}}"
-                .formatted(Errands.UPDATED, eachStep(step ->
-                        "{'constant_score': {'filter': %s, 'boost': %d}}".formatted(kinds.get(step).probe, 1 << step)));
+        query =
+                "{'bool': {'filter': {'match_all': {}}, 'should': [{'constant_score': {'filter': {'term': {'n': 1}}, 'boost': %d}}, %s]}}"
+                        .formatted(
+                                Errands.UPDATED,
+                                eachStep(step -> "{'constant_score': {'filter': %s, 'boost': %d}}"
+                                        .formatted(kinds.get(step).probe, 1 << step)));
     }
 
     void run() {

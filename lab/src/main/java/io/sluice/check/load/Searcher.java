@@ -65,10 +65,15 @@ final class Searcher {
 
     /** Several questions in one {@code _msearch}. */
     void selectAll(Http node, List<Shard> all, List<Question> questions) {
-        String lines = questions.stream().map(question -> "{}\n" + question.toBody() + "\n").collect(Collectors.joining());
+        String lines = questions.stream()
+                .map(question -> "{}\n" + question.toBody() + "\n")
+                .collect(Collectors.joining());
         Answer answer = node.send("POST", "/" + all.getFirst().index() + "/_msearch?checkpoints=true", lines);
         for (int i = 0; i < questions.size(); i++)
-            record(all, questions.get(i), answer.ok() ? answer.part(answer.body().path("responses").required(i)) : answer);
+            record(
+                    all,
+                    questions.get(i),
+                    answer.ok() ? answer.part(answer.body().path("responses").required(i)) : answer);
     }
 
     /**

@@ -86,7 +86,8 @@ final class Traffic {
                     Duration.ofMillis(random.nextInt(LONGEST_HOLD_MILLIS / 4)),
                     random.nextBoolean());
         } else if (draw < 930) {
-            searcher.selectAll(node, busy, Stream.generate(() -> question(random)).limit(3).toList());
+            searcher.selectAll(
+                    node, busy, Stream.generate(() -> question(random)).limit(3).toList());
         } else if (draw < 1300) {
             searcher.select(node, random.nextBoolean() ? busy : List.of(shard), question(random));
         } else {

@@ -71,7 +71,8 @@ final class IndexChangesTest {
 
     @Test
     void aDeletedIndexIsFencedAndThenMayLoseItsObjects() {
-        assertThat(broken(new Event.Forbidden(call(5, 201, ""), Event.Ban.DELETED_INDEX, "index"))).containsExactly(Rule.DELETED_TAKES_NO_WRITE);
+        assertThat(broken(new Event.Forbidden(call(5, 201, ""), Event.Ban.DELETED_INDEX, "index")))
+                .containsExactly(Rule.DELETED_TAKES_NO_WRITE);
         assertThat(new Story().own(6, 2, "", CheckpointId.NONE).broken()).containsExactly(Rule.FENCED_BEFORE_TAKEOVER);
         Story deleted = new Story().failOver(5).own(6, 3, "", CheckpointId.NONE);
         assertThat(deleted.delete(7, Story.pack(WITH_FIRST)).broken()).isEmpty();
