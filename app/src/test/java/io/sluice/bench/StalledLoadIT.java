@@ -31,6 +31,7 @@ final class StalledLoadIT {
         long limit = report.path("log_limit_bytes").asLong();
         // A batch that was admitted just below the limit may pass it.
         assertThat(report.path("longest_log_bytes").asLong()).isBetween(1L, limit + (4 << 20));
-        assertThat(report.path("acknowledged").asLong()).isPositive();
+        assertThat(report.path("green_while_full").asInt()).isZero();
+assertThat(report.path("acknowledged").asLong()).isPositive();
     }
 }

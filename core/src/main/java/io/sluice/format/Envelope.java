@@ -38,16 +38,26 @@ public enum Envelope {
 
     public Decoder unwrap(byte[] bytes) {
         int end = bytes.length - Integer.BYTES;
-        String kind = name().toLowerCase(Locale.ROOT);
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        if (end < HEADER_BYTES || buffer.getInt(0) >>> 8 != header() >>> 8) {
-            throw new CorruptDataException("the object is not a Sluice " + kind);
-        }
-        Decoder in = new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES)
-                .inFormat(Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]), kind);
-        if (buffer.getInt(end) != checksum(bytes, end))
-            throw new CorruptDataException("the " + kind + " fails its checksum");
+        Decoder in = open(bytes, end);
+        if (ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end))
+            throw new CorruptDataException("the " + kind() + " fails its checksum");
         return in;
+    }
+
+    /** Reads the start of an object, which cannot be checked. */
+    Decoder peek(byte[] start) {
+        return open(start, start.length);
+    }
+
+    private Decoder open(byte[] bytes, int end) {
+        if (end < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt(0) >>> 8 != header() >>> 8) {
+            throw new CorruptDataException("the object is not a Sluice " + kind());
+        }
+        return new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES).inFormat(Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]), kind());
+    }
+
+    private String kind() {
+        return name().toLowerCase(Locale.ROOT);
     }
 
     private int header() {

@@ -1,25 +1,64 @@
 package io.sluice.format;
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Encoder;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 
 import io.sluice.binary.Decoder;
 import io.sluice.id.ShardId;
 import java.util.List;
 
-/** One object of a writer's log: records of any of its shards, possibly none, or the seal that ends the log. */
+/**
+ * One object of a writer's log: records of any of its shards, or the seal that ends the log. The records are compressed
+ * together, since many are too small to shrink alone.
+ */
 public record LogSlot(boolean seal, List<Item> items) {
     public static final LogSlot SEAL = new LogSlot(true, List.of());
+
+    private static final int LEAST_PACKED_BYTES = 128;
+
+    /** More than any writer puts in a slot. */
+    private static final int MOST_PACKED_BYTES = 256 << 20;
+
+    private static final int LEVEL = 3;
 
     /** One record. Only the shard's primary can read its payload. */
     public record Item(ShardId shard, long term, byte[] payload) {}
 
     public byte[] encode() {
-        return Envelope.LOG.wrap(out -> out.flag(seal).list(items, (item, _) -> {
+        byte[] plain = new Encoder().list(items, (item, out) -> {
             item.shard.writeTo(out);
             out.number(item.term).bytes(item.payload);
-        }));
+        }).toBytes();
+        byte[] packed = plain.length < LEAST_PACKED_BYTES ? plain : Zstd.compress(plain, LEVEL);
+        return Envelope.LOG.wrap(out -> {
+            out.flag(seal);
+            if (packed.length < plain.length) out.number(plain.length).bytes(packed);
+            else out.number(0).raw(plain, 0, plain.length);
+        });
     }
 
     public static LogSlot decode(byte[] bytes) {
         Decoder in = Envelope.LOG.unwrap(bytes);
-        return new LogSlot(in.flag(), in.list(_ -> new Item(ShardId.readFrom(in), in.number(), in.bytes())));
+        boolean seal = in.flag();
+        int plainLength = in.format() == 1 ? 0 : in.count();
+        Decoder records = plainLength == 0 ? in : new Decoder(unpack(in.bytes(), plainLength));
+        return new LogSlot(seal, records.list(_ -> new Item(ShardId.readFrom(records), records.number(), records.bytes())));
+    }
+
+    /** The memory that a slot of that length takes when it is decoded, by its first twenty bytes. They are not checked yet. */
+    public static int plainLength(byte[] start, int length) {
+        Decoder in = Envelope.LOG.peek(start);
+        in.flag();
+        return in.format() == 1 ? length : Math.max(length, in.count());
+    }
+
+    private static byte[] unpack(byte[] packed, int plainLength) {
+        try {
+            if (plainLength <= MOST_PACKED_BYTES && Zstd.getFrameContentSize(packed) == plainLength) return Zstd.decompress(packed, plainLength);
+        } catch (ZstdException | IndexOutOfBoundsException e) {
+            throw new CorruptDataException("a log slot's records cannot be unpacked: " + e.getMessage());
+        }
+        throw new CorruptDataException("a log slot's records do not unpack to " + plainLength + " bytes");
     }
 }

@@ -63,6 +63,12 @@ public final class Replication {
         return roles.values().stream().map(PrimaryRole::status).toList();
     }
 
+    /** Why some primaries here have been refusing writes, or null. */
+    public @Nullable String writeRefusal() {
+        Writer running = runningWriter();
+        return running == null ? null : running.refusal();
+    }
+
     public WriterFigures writerFigures() {
         Writer last = lastWriter();
         return last == null ? earlierWriters : last.figures().after(earlierWriters);

@@ -1,4 +1,5 @@
 package io.sluice.node;
+import org.jspecify.annotations.Nullable;
 
 import io.sluice.blob.Bucket;
 import io.sluice.blob.StoreHealth;
@@ -86,13 +87,13 @@ final class StatusBoard {
                     copies,
                     primaries,
                     load.given(copies, primaries),
-                    problems(store));
+                    problems(store, replication.writeRefusal()));
             if (tell) tellController.run();
             fibers.sleep(MIN_GAP_MILLIS);
         }
     }
 
-    private static List<NodeStatus.Problem> problems(StoreHealth store) {
+    private static List<NodeStatus.Problem> problems(StoreHealth store, @Nullable String writeRefusal) {
         List<NodeStatus.Problem> problems = new ArrayList<>();
         String unsafe = store.unsafe();
         if (unsafe != null) problems.add(new NodeStatus.Problem(unsafe, true));
@@ -100,6 +101,7 @@ final class StatusBoard {
         Trouble stuck = store.stuckWrite(Freshness.LIMIT_MILLIS);
         boolean stopsWrites = stuck != null && stuck.errand().key().startsWith(Keys.WRITERS);
         store.lastingTroubles().forEach(reason -> problems.add(new NodeStatus.Problem(reason, stopsWrites)));
-        return problems;
+        if (writeRefusal != null) problems.add(new NodeStatus.Problem(writeRefusal, false));
+return problems;
     }
 }

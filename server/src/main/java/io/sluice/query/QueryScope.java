@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What all the parts of one query share: the schema, the clock, and the count of clauses so far. */
 final class QueryScope {
     private static final int MAX_TEXT_LENGTH = 32_000;
-    private static final int MAX_AUTOMATON_BYTES = 16 << 20;
+    
 
     private final Schema schema;
     private final long nowMillis;
@@ -76,8 +76,10 @@ final class QueryScope {
 
     /** Each pattern is limited, and so must be their sum: the time to build an automaton follows its size. */
     Query charged(Query leaf) {
-        if (leaf instanceof AutomatonQuery pattern) automatonBytes += pattern.ramBytesUsed();
-        if (automatonBytes > MAX_AUTOMATON_BYTES)
+        if (!(leaf instanceof AutomatonQuery pattern)) return leaf;
+        automatonBytes += pattern.ramBytesUsed();
+        Automatons.count(pattern.ramBytesUsed());
+        if (automatonBytes > Automatons.MAX_BYTES)
             throw failure("its patterns are too complex together. Use fewer, or name fewer fields");
         return leaf;
     }

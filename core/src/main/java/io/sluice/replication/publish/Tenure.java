@@ -146,13 +146,12 @@ public final class Tenure {
         capturedFrom = null;
     }
 
-    /** Why the shard takes no writes now, or null. A pause counts as a failure to publish. Any thread may call it. */
+    /** Why the shard is too far behind with publishing to take writes, or null. A pause counts. Any thread may call it. */
     @Nullable
-    String refusal() {
-        WriterLog.Mark oldest = capturedFrom;
+    String publishingRefusal() { WriterLog.Mark oldest = capturedFrom;
         if (oldest == null) oldest = writer.log().mark(shard);
         long overdueMillis = oldest == null ? 0 : node.now() - oldest.dueAt();
-        if (overdueMillis <= Freshness.LIMIT_MILLIS) return writer.log().refusal();
+        if (overdueMillis <= Freshness.LIMIT_MILLIS) return null;
         return "shard " + shard + " has not been able to publish for " + overdueMillis + " ms (limit "
                 + Freshness.LIMIT_MILLIS + " ms), so new writes could not be searched";
     }

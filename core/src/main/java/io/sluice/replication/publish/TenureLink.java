@@ -13,7 +13,8 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
     public void admit() {
         String unsafe = writer.storeHealth().unsafe();
         if (unsafe != null) throw SluiceException.rejected(unsafe);
-        String refusal = tenure.refusal();
+        String refusal = tenure.publishingRefusal();
+ if (refusal == null) refusal = writer.log().refusal();
         if (refusal != null) throw SluiceException.rejected(refusal + "; retry with back-off");
     }
 

@@ -1,4 +1,5 @@
 package io.sluice.replication.publish;
+import java.util.Objects;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
@@ -162,6 +163,13 @@ public final class Writer {
         packer.wake();
         publisher.wake();
         tenures.values().forEach(Tenure::wake);
+    }
+
+    /** Why some of its shards have been refusing writes, or null. */
+    public @Nullable String refusal() {
+        if (!running) return null;
+        String full = log.lastingRefusal();
+        return full != null ? full : tenures.values().stream().map(Tenure::publishingRefusal).filter(Objects::nonNull).findFirst().orElse(null);
     }
 
     public WriterFigures figures() {

@@ -119,6 +119,11 @@ final class WriterLog {
         return length.refusal();
     }
 
+    /** The same, once that has lasted for too long to be a load that is only being paced. */
+    synchronized @Nullable String lastingRefusal() {
+        return node.now() - lastHadRoomAt < ROOM_PATIENCE_MILLIS ? null : refusal();
+    }
+
     /** Completes when the log takes records again, or when waiting for that is no use. */
     synchronized CompletableFuture<Void> room() {
         long patience = refusal() == null ? 0 : lastHadRoomAt + ROOM_PATIENCE_MILLIS - node.now();

@@ -23,7 +23,7 @@ final class LogSurvey {
 
     private static final int WIDEST_WINDOW = 112;
 
-    /** More than a seal takes, so a slot that does not arrive whole is not one. */
+    /** More than a seal takes, and enough to tell how large a slot is when it is unpacked. */
     private static final int LEAST_START_BYTES = 64;
 
     private final Fibers fibers;
@@ -54,11 +54,13 @@ final class LogSurvey {
             for (CompletableFuture<Optional<BlobStore.Start>> read : readAhead(Math.min(window, to - next()))) {
                 String key = Keys.log(writer, next());
                 BlobStore.Start start = fibers.await(read).orElseGet(() -> whole(whenFree.apply(key)));
-                LogSlot content = start.isWhole() ? LogSlot.decode(start.bytes()) : null;
+                int length = Math.toIntExact(start.length());
+                int plainLength = LogSlot.plainLength(start.bytes(), length);
+                boolean keep = start.isWhole() && keptBytes + plainLength <= memoryBytes;
+                LogSlot content = keep || length <= LEAST_START_BYTES ? LogSlot.decode(start.bytes()) : null;
                 if (content != null && content.seal()) return found();
-                boolean keep = content != null && keptBytes + start.length() <= memoryBytes;
-                if (keep) keptBytes += start.length();
-                slots.add(new SealedLog.Slot(key, Math.toIntExact(start.length()), keep ? content : null));
+                if (keep) keptBytes += plainLength;
+                slots.add(new SealedLog.Slot(key, length, plainLength, keep ? content : null));
             }
         }
         return found();

@@ -57,8 +57,8 @@ final class SlotBuffer {
     Held tryHold(SealedLog.Slot slot) {
         if (!makeRoomFor(slot)) return null;
         Held held = slots.computeIfAbsent(slot.key(), _ -> {
-            bytes += slot.length();
-            return new Held(slot.length(), fibers.supply(() -> read(slot)));
+            bytes += slot.plainLength();
+            return new Held(slot.plainLength(), fibers.supply(() -> read(slot)));
         });
         held.users++;
         return held;
@@ -81,8 +81,8 @@ final class SlotBuffer {
     /** A slot that is larger than the limit is read when it is alone. */
     private boolean makeRoomFor(SealedLog.Slot slot) {
         if (slots.containsKey(slot.key())) return true;
-        dropUnusedUntil(limitBytes - slot.length());
-        return slots.isEmpty() || bytes + slot.length() <= limitBytes;
+        dropUnusedUntil(limitBytes - slot.plainLength());
+        return slots.isEmpty() || bytes + slot.plainLength() <= limitBytes;
     }
 
     private void dropUnusedUntil(long wantedBytes) {

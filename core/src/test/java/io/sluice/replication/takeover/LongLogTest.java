@@ -77,6 +77,16 @@ final class LongLogTest {
     }
 
     @Test
+    void slotsCountAsTheyAreUnpacked() {
+        byte[] zeros = new LogSlot(false, List.of(new LogSlot.Item(new ShardId("u", 0), 1, new byte[30_000]))).encode();
+        assertThat(zeros.length).isLessThan(100);
+        for (int slot = 0; slot < SLOTS; slot++) objects.put(Keys.log(DEAD, slot), zeros);
+        SealedLog log = seal();
+        assertThat(log.slots()).filteredOn(slot -> slot.content() != null).hasSize(2);
+        assertThat(fibers.supply(() -> replay(log, 0, _ -> {})).join()).hasSize(SLOTS);
+    }
+
+    @Test
     void aLogThatIsRemovedMeanwhileCancelsTheReplay() {
         writeLog(_ -> 5_000);
         SealedLog log = seal();
@@ -88,12 +98,13 @@ final class LongLogTest {
 
     private void writeLog(IntUnaryOperator recordBytes) {
         for (int slot = 0; slot < SLOTS; slot++) {
-            byte[] payload = new byte[recordBytes.applyAsInt(slot)];
-            new Random(slot).nextBytes(payload);
-            ByteBuffer.wrap(payload).putInt(slot);
-            List<LogSlot.Item> items = IntStream.range(0, SHARDS)
-                    .mapToObj(shard -> new LogSlot.Item(new ShardId("u", shard), 1, payload))
-                    .toList();
+            List<LogSlot.Item> items = new ArrayList<>();
+            for (int shard = 0; shard < SHARDS; shard++) {
+                byte[] payload = new byte[recordBytes.applyAsInt(slot)];
+                new Random((long) slot * SHARDS + shard).nextBytes(payload);
+                ByteBuffer.wrap(payload).putInt(slot);
+                items.add(new LogSlot.Item(new ShardId("u", shard), 1, payload));
+            }
             objects.put(Keys.log(DEAD, slot), new LogSlot(false, items).encode());
         }
     }

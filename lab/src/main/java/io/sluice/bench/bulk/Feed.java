@@ -1,4 +1,8 @@
 package io.sluice.bench.bulk;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.bench.traffic.Marketplace;
@@ -118,8 +122,22 @@ final class Feed {
         tally.acknowledged().increment();
     }
 
-    /** Reads every item back from its primary, and returns how many exist. */
-    long verify() throws IOException, InterruptedException {
+    /** Reads every item back from its primary, and counts them on the copies. The index has that many {@code others} too. */
+    static void verifyAll(List<Feed> feeds, long others, ExecutorService threads) throws IOException, InterruptedException, ExecutionException {
+        Nodes nodes = feeds.getFirst().nodes;
+        String index = feeds.getFirst().index;
+        nodes.require("POST", "/" + index + "/_refresh", "");
+        long expected = others;
+        for (Future<Long> found : threads.invokeAll(feeds.stream().<Callable<Long>>map(feed -> feed::verify).toList()))
+            expected += found.get();
+        for (String copies : List.of("_primary", "_replica_first")) {
+            long counted = nodes.require("GET", "/" + index + "/_count?preference=" + copies, "").path("count").asLong();
+            if (counted != expected) throw new IOException(copies + " copies count " + counted + " of " + expected + " items");
+        }
+    }
+
+    /** Returns how many of its items exist. */
+    private long verify() throws IOException, InterruptedException {
         long found = 0;
         for (int from = 0; from < items.length; from += BULK_ITEMS) {
             List<Integer> positions = bulkAt(from);

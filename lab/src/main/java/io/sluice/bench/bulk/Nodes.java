@@ -71,6 +71,10 @@ final class Nodes {
         return callOn(cluster.member("store"), method, path, body).json();
     }
 
+    Duration cpuTime() {
+        return cluster.nodes().stream().map(node -> node.process().orElseThrow().info().totalCpuDuration().orElseThrow()).reduce(Duration.ZERO, Duration::plus);
+    }
+
     /** The sum of a metric's series on one node. */
     double metric(Member node, String name) throws IOException {
         Reply reply = callOn(node, "GET", "/_metrics", "");

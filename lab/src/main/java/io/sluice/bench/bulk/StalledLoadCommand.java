@@ -33,7 +33,8 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class StalledLoadCommand implements Callable<Integer> {
     private static final String INDEX = "sluice-stalled-load";
-    private static final String LOG_BYTES = "sluice_log_unpublished_bytes";
+    private static final String LIMIT_BYTES = "sluice_log_limit_bytes";
+private static final String LOG_BYTES = "sluice_log_unpublished_bytes";
 
     @Option(names = "--cluster", required = true, paramLabel = "DIR", description = "The directory of 'sluice up'.")
     private Path directory;
@@ -93,7 +94,8 @@ public final class StalledLoadCommand implements Callable<Integer> {
             nodes.store("PUT", "/_admin/faults", "{}");
         }
         for (Future<Boolean> feed : running) feed.get();
-        verify(nodes, feeds, threads);
+        Feed.verifyAll(feeds, shards, threads);
+ requireAllRunning(nodes);
         return Json.object()
                 .put("seed", seed)
                 .put("kills", rounds.size())
@@ -101,8 +103,9 @@ public final class StalledLoadCommand implements Callable<Integer> {
                 .put("refused", tally.refused().sum())
                 .put("in_doubt", tally.inDoubt().sum())
                 .put("longest_log_bytes", most(rounds, "log_bytes"))
-                .put("log_limit_bytes", (long)
-                        nodes.metric(nodes.cluster.nodes().getFirst(), "sluice_log_limit_bytes"))
+                .put("green_while_full", rounds.stream().filter(round -> round.path("health").asText().equals("green") && round.path("was_full").asBoolean()).count())
+ .put("log_limit_bytes", (long)
+                        nodes.metric(nodes.cluster.nodes().getFirst(), LIMIT_BYTES))
                 .put("slowest_resume_ms", most(rounds, "resume_ms"));
     }
 
@@ -122,7 +125,10 @@ public final class StalledLoadCommand implements Callable<Integer> {
             throws IOException, InterruptedException, ExecutionException {
         nodes.require("PUT", "/" + INDEX + "/_settings", "{\"refresh_interval\": \"" + kind.refreshInterval + "\"}");
         nodes.store("PUT", "/_admin/faults", kind.faults);
-        Thread.sleep(stall);
+        Thread.sleep(stall.dividedBy(2));
+        boolean wasFull = false;
+        for (Member node : nodes.cluster.nodes()) wasFull |= nodes.metric(node, LOG_BYTES) >= nodes.metric(node, LIMIT_BYTES);
+        Thread.sleep(stall.dividedBy(2));
         requireAllRunning(nodes);
         Member victim = nodes.cluster.nodes().getFirst();
         for (Member node : nodes.cluster.nodes()) {
@@ -135,7 +141,7 @@ public final class StalledLoadCommand implements Callable<Integer> {
                         nodes.require("GET", "/_cluster/health", "")
                                 .path("status")
                                 .asText())
-                .put("killed", victim.name())
+                .put("was_full", wasFull).put("killed", victim.name())
                 .put("log_bytes", (long) nodes.metric(victim, LOG_BYTES));
 
         long killedNanos = System.nanoTime();
@@ -161,21 +167,7 @@ public final class StalledLoadCommand implements Callable<Integer> {
                 .orElseThrow();
     }
 
-    private void verify(Nodes nodes, List<Feed> feeds, ExecutorService threads)
-            throws IOException, InterruptedException, ExecutionException {
-        nodes.require("POST", "/" + INDEX + "/_refresh", "");
-        long expected = shards;
-        for (Future<Long> found : threads.invokeAll(
-                feeds.stream().<Callable<Long>>map(feed -> feed::verify).toList())) expected += found.get();
-        for (String copies : List.of("_primary", "_replica")) {
-            long counted = nodes.require("GET", "/" + INDEX + "/_count?preference=" + copies, "")
-                    .path("count")
-                    .asLong();
-            if (counted != expected)
-                throw new IOException(copies + " copies count " + counted + " of " + expected + " items");
-        }
-        requireAllRunning(nodes);
-    }
+    
 
     private static void requireAllRunning(Nodes nodes) throws IOException {
         for (Member member : nodes.cluster.members()) {

@@ -1,4 +1,5 @@
 package io.sluice.check.history;
+import com.github.luben.zstd.Zstd;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Decoder;
@@ -90,8 +91,10 @@ public final class StoreJournal {
             case "owner" -> addOwner(time, key, parts[1], open(line, 'O'));
             case "log" -> {
                 Decoder in = open(line, 'L');
-                events.accept(new Event.Slot(
-                        time, key, parts[1], Long.parseLong(parts[3]), in.flag(), in.list(StoreJournal::logged)));
+                boolean seal = in.flag();
+                int plainLength = in.count();
+                Decoder records = plainLength == 0 ? in : new Decoder(Zstd.decompress(in.bytes(), plainLength));
+                events.accept(new Event.Slot(time, key, parts[1], Long.parseLong(parts[3]), seal, records.list(StoreJournal::logged)));
             }
             default -> {
                 discard(bundles.put(key, line));

@@ -46,8 +46,9 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
     private static final int LARGEST_WINDOW = 1_000_000;
 
     SearchBody body(SearchParameters parameters, boolean countAll) {
-        return service.bodies()
-                .parse(BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
+        SearchBody body = service.bodies().parse(BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
+        if (body.automatonBytes() > 0) parameters.request().memory().add(body.automatonBytes());
+        return body;
     }
 
     RetriedSearch of(SearchParameters parameters, SearchBody body, boolean countOnly) {

@@ -1,4 +1,5 @@
 package io.sluice.search.aggregation;
+import io.sluice.query.Automatons;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
@@ -93,7 +94,8 @@ interface TermFilter {
         } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
             throw SluiceException.illegalArgument("the [" + name + "] pattern is not usable: " + e.getMessage());
         }
-        return column -> {
+        Automatons.count(automaton.ramBytesUsed());
+return column -> {
             if (column instanceof KeywordColumn keywords && !keywords.holdsAddresses())
                 return key -> automaton.run((String) key);
             throw SluiceException.illegalArgument(

@@ -1,4 +1,5 @@
 package io.sluice.search.message;
+import io.sluice.query.Automatons;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
@@ -23,7 +24,8 @@ public final class SearchBody {
     private final SearchRequest request;
     private final Aggregations aggregations;
     private final List<TermsLookup> lookups;
-    private volatile boolean repeats;
+    private int automatonBytes;
+private volatile boolean repeats;
 
     /** Parses it. {@link SearchBodies} does so once for a body that repeats. */
     public SearchBody(byte[] bytes) {
@@ -33,9 +35,20 @@ public final class SearchBody {
         JsonNode json = Json.parse(bytes);
         JsonOptions options = Options.of("search", json.isMissingNode() ? Json.object() : json);
         this.request = SearchRequest.parse(options);
-        this.aggregations = Aggregations.parse(options);
+        this.aggregations = Automatons.counting(this::countAutomaton, () -> Aggregations.parse(options));
         options.finish();
         this.lookups = TermsLookup.in(json);
+    }
+
+    private void countAutomaton(long size) {
+        if (automatonBytes + size > Automatons.MAX_BYTES)
+ throw SluiceException.illegalArgument("the patterns of the aggregations are too complex together. Use fewer, or simpler ones");
+        automatonBytes += (int) size;
+    }
+
+    /** What it holds beyond its text as a tree. */
+    public int automatonBytes() {
+        return automatonBytes;
     }
 
     public static void requireSmall(byte[] bytes) {
@@ -74,7 +87,7 @@ public final class SearchBody {
 
     /** An estimate, for the caches that hold it. */
     public int memoryBytes() {
-        return 512 + bytes.length * MEMORY_PER_BYTE;
+        return 512 + bytes.length * MEMORY_PER_BYTE + automatonBytes;
     }
 
     @Override

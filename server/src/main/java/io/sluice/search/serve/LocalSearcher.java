@@ -1,4 +1,5 @@
 package io.sluice.search.serve;
+import io.sluice.query.Automatons;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -257,7 +258,7 @@ public final class LocalSearcher implements ShardSearcher {
         return lane.submit(
                 pulse -> {
                     try {
-                        return work.run(pulse);
+                        return Automatons.counting(pulse::hold, () -> work.run(pulse));
                     } catch (IndexSearcher.TooManyClauses e) {
                         throw new SluiceException(
                                 400,
