@@ -32,6 +32,6 @@ final class StalledLoadIT {
         // A batch that was admitted just below the limit may pass it.
         assertThat(report.path("longest_log_bytes").asLong()).isBetween(1L, limit + (4 << 20));
         assertThat(report.path("green_while_full").asInt()).isZero();
-assertThat(report.path("acknowledged").asLong()).isPositive();
+        assertThat(report.path("acknowledged").asLong()).isPositive();
     }
 }

@@ -111,7 +111,9 @@ final class MemoryIT {
     @Test
     void shortPatternsThatCompileToManyMegabytesAreRefused() {
         String pattern = "{\"terms\": {\"field\": \"k\", \"include\": \"[a-z]*(a|c|e|g|i|k|m).{11}\"}}";
-        String aggregations = IntStream.range(0, 1_000).mapToObj(i -> "\"a" + i + "\": " + pattern).collect(Collectors.joining(","));
+        String aggregations = IntStream.range(0, 1_000)
+                .mapToObj(i -> "\"a" + i + "\": " + pattern)
+                .collect(Collectors.joining(","));
         TestCluster.Response answer = CLUSTER.call("POST", "/small/_search", "{\"aggs\": {" + aggregations + "}}");
         assertThat(answer.status()).isEqualTo(400);
         assertThat(answer.body()).contains("too complex together");

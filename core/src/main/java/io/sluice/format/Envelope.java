@@ -53,7 +53,8 @@ public enum Envelope {
         if (end < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt(0) >>> 8 != header() >>> 8) {
             throw new CorruptDataException("the object is not a Sluice " + kind());
         }
-        return new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES).inFormat(Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]), kind());
+        return new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES)
+                .inFormat(Byte.toUnsignedInt(bytes[HEADER_BYTES - 1]), kind());
     }
 
     private String kind() {

@@ -1,10 +1,10 @@
 package io.sluice.format;
-import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Encoder;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
-
+import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.util.List;
 
@@ -26,10 +26,12 @@ public record LogSlot(boolean seal, List<Item> items) {
     public record Item(ShardId shard, long term, byte[] payload) {}
 
     public byte[] encode() {
-        byte[] plain = new Encoder().list(items, (item, out) -> {
-            item.shard.writeTo(out);
-            out.number(item.term).bytes(item.payload);
-        }).toBytes();
+        byte[] plain = new Encoder()
+                .list(items, (item, out) -> {
+                    item.shard.writeTo(out);
+                    out.number(item.term).bytes(item.payload);
+                })
+                .toBytes();
         byte[] packed = plain.length < LEAST_PACKED_BYTES ? plain : Zstd.compress(plain, LEVEL);
         return Envelope.LOG.wrap(out -> {
             out.flag(seal);
@@ -43,7 +45,8 @@ public record LogSlot(boolean seal, List<Item> items) {
         boolean seal = in.flag();
         int plainLength = in.format() == 1 ? 0 : in.count();
         Decoder records = plainLength == 0 ? in : new Decoder(unpack(in.bytes(), plainLength));
-        return new LogSlot(seal, records.list(_ -> new Item(ShardId.readFrom(records), records.number(), records.bytes())));
+        return new LogSlot(
+                seal, records.list(_ -> new Item(ShardId.readFrom(records), records.number(), records.bytes())));
     }
 
     /** The memory that a slot of that length takes when it is decoded, by its first twenty bytes. They are not checked yet. */
@@ -55,7 +58,8 @@ public record LogSlot(boolean seal, List<Item> items) {
 
     private static byte[] unpack(byte[] packed, int plainLength) {
         try {
-            if (plainLength <= MOST_PACKED_BYTES && Zstd.getFrameContentSize(packed) == plainLength) return Zstd.decompress(packed, plainLength);
+            if (plainLength <= MOST_PACKED_BYTES && Zstd.getFrameContentSize(packed) == plainLength)
+                return Zstd.decompress(packed, plainLength);
         } catch (ZstdException | IndexOutOfBoundsException e) {
             throw new CorruptDataException("a log slot's records cannot be unpacked: " + e.getMessage());
         }

@@ -14,6 +14,7 @@ public final class FakeLink implements PrimaryLink {
     public volatile CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
     public volatile CompletableFuture<Void> visible = CompletableFuture.completedFuture(null);
     public volatile boolean full;
+    public volatile CompletableFuture<Void> room = CompletableFuture.completedFuture(null);
     public volatile Function<List<IndexFile>, CompletableFuture<Void>> onMerge = _ -> CompletableFuture.allOf();
 
     public void hold() {
@@ -30,6 +31,11 @@ public final class FakeLink implements PrimaryLink {
     @Override
     public void admit() {
         if (full) throw SluiceException.rejected("the log is full");
+    }
+
+    @Override
+    public CompletableFuture<Void> room() {
+        return room;
     }
 
     @Override

@@ -1,10 +1,10 @@
 package io.sluice.bench;
-import io.sluice.bench.bulk.FullLoadCommand;
 
 import static io.sluice.option.Arguments.require;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.bench.bulk.FullLoadCommand;
 import io.sluice.bench.bulk.StalledLoadCommand;
 import io.sluice.bench.measure.Report;
 import io.sluice.bench.measure.Results;

@@ -1,5 +1,4 @@
 package io.sluice.node;
-import org.jspecify.annotations.Nullable;
 
 import io.sluice.blob.Bucket;
 import io.sluice.blob.StoreHealth;
@@ -15,6 +14,7 @@ import io.sluice.shard.Freshness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps this node's status ready for the controller, which asks from threads that must not wait. */
 final class StatusBoard {
@@ -102,6 +102,6 @@ final class StatusBoard {
         boolean stopsWrites = stuck != null && stuck.errand().key().startsWith(Keys.WRITERS);
         store.lastingTroubles().forEach(reason -> problems.add(new NodeStatus.Problem(reason, stopsWrites)));
         if (writeRefusal != null) problems.add(new NodeStatus.Problem(writeRefusal, false));
-return problems;
+        return problems;
     }
 }

@@ -1,5 +1,5 @@
 package io.sluice.query;
-import io.sluice.error.SluiceException;
+
 import java.util.function.LongConsumer;
 
 /**
@@ -15,13 +15,12 @@ public final class Automatons {
     private Automatons() {}
 
     /** Does the work, and tells the listener the size of each automaton that it makes. The listener may throw. */
-    public static <T, E extends Exception> T counting(LongConsumer listener, ScopedValue.CallableOp<T, E> work) throws E {
+    public static <T, E extends Exception> T counting(LongConsumer listener, ScopedValue.CallableOp<T, E> work)
+            throws E {
         return ScopedValue.where(LISTENER, listener).call(work);
     }
 
     public static void count(long bytes) {
         if (LISTENER.isBound()) LISTENER.get().accept(bytes);
     }
-
-    
 }

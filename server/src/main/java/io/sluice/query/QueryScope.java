@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** What all the parts of one query share: the schema, the clock, and the count of clauses so far. */
 final class QueryScope {
     private static final int MAX_TEXT_LENGTH = 32_000;
-    
 
     private final Schema schema;
     private final long nowMillis;

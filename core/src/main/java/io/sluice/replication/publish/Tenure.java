@@ -148,7 +148,8 @@ public final class Tenure {
 
     /** Why the shard is too far behind with publishing to take writes, or null. A pause counts. Any thread may call it. */
     @Nullable
-    String publishingRefusal() { WriterLog.Mark oldest = capturedFrom;
+    String publishingRefusal() {
+        WriterLog.Mark oldest = capturedFrom;
         if (oldest == null) oldest = writer.log().mark(shard);
         long overdueMillis = oldest == null ? 0 : node.now() - oldest.dueAt();
         if (overdueMillis <= Freshness.LIMIT_MILLIS) return null;

@@ -1,5 +1,4 @@
 package io.sluice.replication.publish;
-import java.util.Objects;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
@@ -21,6 +20,7 @@ import io.sluice.shard.Snapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
@@ -169,7 +169,13 @@ public final class Writer {
     public @Nullable String refusal() {
         if (!running) return null;
         String full = log.lastingRefusal();
-        return full != null ? full : tenures.values().stream().map(Tenure::publishingRefusal).filter(Objects::nonNull).findFirst().orElse(null);
+        return full != null
+                ? full
+                : tenures.values().stream()
+                        .map(Tenure::publishingRefusal)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
     }
 
     public WriterFigures figures() {

@@ -15,7 +15,11 @@ record SealedLog(Owner.LogRange range, List<Slot> slots) {
     static final SealedLog EMPTY = new SealedLog(new Owner.LogRange("", 0, 0), List.of());
 
     /** The content is null if it must be read again. It takes {@code plainLength} bytes of memory. */
- record Slot(String key, int length, int plainLength, @Nullable LogSlot content) {}
+    record Slot(
+            String key,
+            int length,
+            int plainLength,
+            @Nullable LogSlot content) {}
 
     /** A gap in a sealed log means that its shards have moved on, and that it has been removed. */
     static CancellationException gone(String key) {

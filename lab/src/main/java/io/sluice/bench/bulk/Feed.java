@@ -1,8 +1,4 @@
 package io.sluice.bench.bulk;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.bench.traffic.Marketplace;
@@ -12,6 +8,10 @@ import io.sluice.json.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -123,16 +123,20 @@ final class Feed {
     }
 
     /** Reads every item back from its primary, and counts them on the copies. The index has that many {@code others} too. */
-    static void verifyAll(List<Feed> feeds, long others, ExecutorService threads) throws IOException, InterruptedException, ExecutionException {
+    static void verifyAll(List<Feed> feeds, long others, ExecutorService threads)
+            throws IOException, InterruptedException, ExecutionException {
         Nodes nodes = feeds.getFirst().nodes;
         String index = feeds.getFirst().index;
         nodes.require("POST", "/" + index + "/_refresh", "");
         long expected = others;
-        for (Future<Long> found : threads.invokeAll(feeds.stream().<Callable<Long>>map(feed -> feed::verify).toList()))
-            expected += found.get();
+        for (Future<Long> found : threads.invokeAll(
+                feeds.stream().<Callable<Long>>map(feed -> feed::verify).toList())) expected += found.get();
         for (String copies : List.of("_primary", "_replica_first")) {
-            long counted = nodes.require("GET", "/" + index + "/_count?preference=" + copies, "").path("count").asLong();
-            if (counted != expected) throw new IOException(copies + " copies count " + counted + " of " + expected + " items");
+            long counted = nodes.require("GET", "/" + index + "/_count?preference=" + copies, "")
+                    .path("count")
+                    .asLong();
+            if (counted != expected)
+                throw new IOException(copies + " copies count " + counted + " of " + expected + " items");
         }
     }
 

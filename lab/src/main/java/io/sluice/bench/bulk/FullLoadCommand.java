@@ -1,4 +1,5 @@
 package io.sluice.bench.bulk;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.traffic.Marketplace;
@@ -22,8 +23,9 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "load",
-        description = "Loads new listings into a local cluster at full speed, waits for the merges, reads every listing back,"
-                + " and prints the rate, the CPU and the bytes uploaded.",
+        description =
+                "Loads new listings into a local cluster at full speed, waits for the merges, reads every listing back,"
+                        + " and prints the rate, the CPU and the bytes uploaded.",
         sortOptions = false)
 public final class FullLoadCommand implements Callable<Integer> {
     private static final String INDEX = "sluice-load";
@@ -60,16 +62,19 @@ public final class FullLoadCommand implements Callable<Integer> {
         }
     }
 
-    private ObjectNode run(Nodes nodes, ExecutorService threads) throws IOException, InterruptedException, ExecutionException {
+    private ObjectNode run(Nodes nodes, ExecutorService threads)
+            throws IOException, InterruptedException, ExecutionException {
         nodes.createIndex(INDEX, shards, replicas);
         Feed.Tally tally = new Feed.Tally();
         List<Feed> feeds = Feed.dealt(clients, items, nodes, INDEX, new Marketplace(seed, items, shards), tally);
         Duration cpuBefore = nodes.cpuTime();
         long startNanos = System.nanoTime();
-        List<Callable<Boolean>> laps = feeds.stream().<Callable<Boolean>>map(feed -> () -> {
-            feed.writeLap(1, () -> true);
-            return true;
-        }).toList();
+        List<Callable<Boolean>> laps = feeds.stream()
+                .<Callable<Boolean>>map(feed -> () -> {
+                    feed.writeLap(1, () -> true);
+                    return true;
+                })
+                .toList();
         for (Future<Boolean> lap : threads.invokeAll(laps)) lap.get();
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         ObjectNode report = Json.object()
@@ -102,7 +107,10 @@ public final class FullLoadCommand implements Callable<Integer> {
         JsonNode store = nodes.store("GET", "/_admin/stats", "");
         ObjectNode each = report.putObject("bytes_each").put("index", indexBytes / items);
         for (String kind : List.of("log", "packs", "segments"))
-            each.put(kind, store.path("kinds").path("PUT " + kind).path("bytesIn").asLong() / items);
-        report.put("uploaded_over_index", Math.round(100.0 * store.path("bytesIn").asLong() / indexBytes) / 100.0);
+            each.put(
+                    kind,
+                    store.path("kinds").path("PUT " + kind).path("bytesIn").asLong() / items);
+        report.put(
+                "uploaded_over_index", Math.round(100.0 * store.path("bytesIn").asLong() / indexBytes) / 100.0);
     }
 }

@@ -72,7 +72,10 @@ final class Nodes {
     }
 
     Duration cpuTime() {
-        return cluster.nodes().stream().map(node -> node.process().orElseThrow().info().totalCpuDuration().orElseThrow()).reduce(Duration.ZERO, Duration::plus);
+        return cluster.nodes().stream()
+                .map(node ->
+                        node.process().orElseThrow().info().totalCpuDuration().orElseThrow())
+                .reduce(Duration.ZERO, Duration::plus);
     }
 
     /** The sum of a metric's series on one node. */

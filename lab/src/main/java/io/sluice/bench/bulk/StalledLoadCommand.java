@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 public final class StalledLoadCommand implements Callable<Integer> {
     private static final String INDEX = "sluice-stalled-load";
     private static final String LIMIT_BYTES = "sluice_log_limit_bytes";
-private static final String LOG_BYTES = "sluice_log_unpublished_bytes";
+    private static final String LOG_BYTES = "sluice_log_unpublished_bytes";
 
     @Option(names = "--cluster", required = true, paramLabel = "DIR", description = "The directory of 'sluice up'.")
     private Path directory;
@@ -95,7 +95,7 @@ private static final String LOG_BYTES = "sluice_log_unpublished_bytes";
         }
         for (Future<Boolean> feed : running) feed.get();
         Feed.verifyAll(feeds, shards, threads);
- requireAllRunning(nodes);
+        requireAllRunning(nodes);
         return Json.object()
                 .put("seed", seed)
                 .put("kills", rounds.size())
@@ -103,8 +103,13 @@ private static final String LOG_BYTES = "sluice_log_unpublished_bytes";
                 .put("refused", tally.refused().sum())
                 .put("in_doubt", tally.inDoubt().sum())
                 .put("longest_log_bytes", most(rounds, "log_bytes"))
-                .put("green_while_full", rounds.stream().filter(round -> round.path("health").asText().equals("green") && round.path("was_full").asBoolean()).count())
- .put("log_limit_bytes", (long)
+                .put(
+                        "green_while_full",
+                        rounds.stream()
+                                .filter(round -> round.path("health").asText().equals("green")
+                                        && round.path("was_full").asBoolean())
+                                .count())
+                .put("log_limit_bytes", (long)
                         nodes.metric(nodes.cluster.nodes().getFirst(), LIMIT_BYTES))
                 .put("slowest_resume_ms", most(rounds, "resume_ms"));
     }
@@ -127,7 +132,8 @@ private static final String LOG_BYTES = "sluice_log_unpublished_bytes";
         nodes.store("PUT", "/_admin/faults", kind.faults);
         Thread.sleep(stall.dividedBy(2));
         boolean wasFull = false;
-        for (Member node : nodes.cluster.nodes()) wasFull |= nodes.metric(node, LOG_BYTES) >= nodes.metric(node, LIMIT_BYTES);
+        for (Member node : nodes.cluster.nodes())
+            wasFull |= nodes.metric(node, LOG_BYTES) >= nodes.metric(node, LIMIT_BYTES);
         Thread.sleep(stall.dividedBy(2));
         requireAllRunning(nodes);
         Member victim = nodes.cluster.nodes().getFirst();
@@ -141,7 +147,8 @@ private static final String LOG_BYTES = "sluice_log_unpublished_bytes";
                         nodes.require("GET", "/_cluster/health", "")
                                 .path("status")
                                 .asText())
-                .put("was_full", wasFull).put("killed", victim.name())
+                .put("was_full", wasFull)
+                .put("killed", victim.name())
                 .put("log_bytes", (long) nodes.metric(victim, LOG_BYTES));
 
         long killedNanos = System.nanoTime();
@@ -166,8 +173,6 @@ private static final String LOG_BYTES = "sluice_log_unpublished_bytes";
                 .findFirst()
                 .orElseThrow();
     }
-
-    
 
     private static void requireAllRunning(Nodes nodes) throws IOException {
         for (Member member : nodes.cluster.members()) {

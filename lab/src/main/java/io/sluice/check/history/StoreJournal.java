@@ -1,7 +1,7 @@
 package io.sluice.check.history;
-import com.github.luben.zstd.Zstd;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.Zstd;
 import io.sluice.binary.Decoder;
 import io.sluice.check.history.Event.Entry;
 import io.sluice.check.history.Event.Logged;
@@ -94,7 +94,8 @@ public final class StoreJournal {
                 boolean seal = in.flag();
                 int plainLength = in.count();
                 Decoder records = plainLength == 0 ? in : new Decoder(Zstd.decompress(in.bytes(), plainLength));
-                events.accept(new Event.Slot(time, key, parts[1], Long.parseLong(parts[3]), seal, records.list(StoreJournal::logged)));
+                events.accept(new Event.Slot(
+                        time, key, parts[1], Long.parseLong(parts[3]), seal, records.list(StoreJournal::logged)));
             }
             default -> {
                 discard(bundles.put(key, line));

@@ -46,7 +46,8 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
     private static final int LARGEST_WINDOW = 1_000_000;
 
     SearchBody body(SearchParameters parameters, boolean countAll) {
-        SearchBody body = service.bodies().parse(BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
+        SearchBody body = service.bodies()
+                .parse(BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
         if (body.automatonBytes() > 0) parameters.request().memory().add(body.automatonBytes());
         return body;
     }

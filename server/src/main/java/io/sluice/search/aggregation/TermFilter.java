@@ -1,9 +1,9 @@
 package io.sluice.search.aggregation;
-import io.sluice.query.Automatons;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.query.Automatons;
 import io.sluice.search.syntax.Options;
 import java.math.BigInteger;
 import java.util.function.Predicate;
@@ -95,7 +95,7 @@ interface TermFilter {
             throw SluiceException.illegalArgument("the [" + name + "] pattern is not usable: " + e.getMessage());
         }
         Automatons.count(automaton.ramBytesUsed());
-return column -> {
+        return column -> {
             if (column instanceof KeywordColumn keywords && !keywords.holdsAddresses())
                 return key -> automaton.run((String) key);
             throw SluiceException.illegalArgument(

@@ -1,10 +1,10 @@
 package io.sluice.search.message;
-import io.sluice.query.Automatons;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.query.Automatons;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.Options;
@@ -25,7 +25,7 @@ public final class SearchBody {
     private final Aggregations aggregations;
     private final List<TermsLookup> lookups;
     private int automatonBytes;
-private volatile boolean repeats;
+    private volatile boolean repeats;
 
     /** Parses it. {@link SearchBodies} does so once for a body that repeats. */
     public SearchBody(byte[] bytes) {
@@ -42,7 +42,8 @@ private volatile boolean repeats;
 
     private void countAutomaton(long size) {
         if (automatonBytes + size > Automatons.MAX_BYTES)
- throw SluiceException.illegalArgument("the patterns of the aggregations are too complex together. Use fewer, or simpler ones");
+            throw SluiceException.illegalArgument(
+                    "the patterns of the aggregations are too complex together. Use fewer, or simpler ones");
         automatonBytes += (int) size;
     }
 

@@ -1,5 +1,4 @@
 package io.sluice.search.serve;
-import io.sluice.query.Automatons;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,6 +10,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.mapping.Schemas;
+import io.sluice.query.Automatons;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.MemoryShares;

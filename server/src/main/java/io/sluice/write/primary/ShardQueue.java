@@ -93,7 +93,13 @@ final class ShardQueue {
     }
 
     private CompletableFuture<ShardReply> write(Envelope envelope, ShardRequest.Writes writes) {
+        long arrivedMillis = scheduler.millis();
         return inTurn(envelope, () -> {
+            CompletableFuture<Void> room = primary.room();
+            if (!room.isDone() && envelope.waitedMillis() < MAX_DELAY.toMillis()) {
+                // It gives up its turn meanwhile, so that gets go on.
+                return room.thenCompose(_ -> write(envelope.afterWaiting(scheduler.millis() - arrivedMillis), writes));
+            }
             CompletableFuture<Void> ahead = reservationOf(writes);
             if (ahead != null) return ahead.thenCompose(_ -> write(envelope, writes));
             return switch (primary.write(writes, envelope.inDoubt(), Map.of())) {

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
+import io.sluice.write.Condition;
+import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -60,6 +64,27 @@ class ShardQueueTest {
             runAll(stalled);
             assertThat(Stream.of(running, oldest, old, fresh).flatMap(reply -> ShardRig.outcomes(reply).stream()))
                     .containsExactly("CREATED v1 s0 t1", "CREATED v1 s1 t1", "CREATED v1 s2 t1", "CREATED v1 s3 t1");
+        }
+    }
+
+    @Test
+    void writesWaitForRoomInTheLogWhileGetsGoOn(@TempDir Path folder) throws IOException {
+        try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30)) {
+            rig.link.full = true;
+            rig.link.room = new CompletableFuture<>();
+            var waiting = rig.queue.handle(write(rig, "waiting"), MemoryClaim.uncounted());
+            var late = rig.queue.handle(write(rig, "late").afterWaiting(6_000), MemoryClaim.uncounted());
+            assertThat(late.join()).isInstanceOf(ShardReply.Refused.class);
+            var reads = new ShardRequest.Reads(
+                    List.of(new Operation("waiting", null, Condition.NONE, new Operation.Get(true))));
+            assertThat(rig.queue.handle(
+                            new Envelope(rig.catalog.index().shard(0), false, 0, reads), MemoryClaim.uncounted()))
+                    .isDone();
+            assertThat(waiting).isNotDone();
+
+            rig.link.full = false;
+            rig.link.room.complete(null);
+            assertThat(ShardRig.outcomes(waiting)).containsExactly("CREATED v1 s0 t1");
         }
     }
 

@@ -36,7 +36,7 @@ final class ShardRig implements AutoCloseable {
     PrimaryShard primary;
     long nowMillis;
     long term;
-    private ShardQueue queue;
+    ShardQueue queue;
     private Primary.@Nullable Capture published;
     private long checkpoints;
     private long stamps;
