@@ -121,6 +121,8 @@
         <version>3.16.0</version>
         <configuration>
           <compilerArgs>
+            <arg>--add-modules=jdk.incubator.vector</arg>
+            <arg>-Xlint:-incubating</arg>
             <!-- The simulator in the tests runs fibers on the JDK's continuations. -->
             <arg>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</arg>
           </compilerArgs>

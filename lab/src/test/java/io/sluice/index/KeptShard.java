@@ -27,13 +27,15 @@ import org.apache.lucene.util.IOUtils;
 
 /** A shard that starts from a folder of segments and leaves it as it is, so that any number of runs can share it. */
 public final class KeptShard implements Closeable {
+    /** Thin segments are small for their documents, and would otherwise be merged into far fewer than a real shard has. */
+    private static final long MAX_MERGED_BYTES = 4 << 20;
+
     public final ShardWriter writer;
     private final Path scratch = Files.createTempDirectory("sluice-shard");
     private final IndexResources resources;
     private final LuceneStorage storage;
     private long checkpoint;
 
-    /** No merge makes a larger segment than the folder has. */
     public KeptShard(Path kept, Analyzer analyzer) throws IOException {
         List<IndexFile> files = new ArrayList<>();
         try (Stream<Path> paths = Files.list(kept.toAbsolutePath())) {
@@ -41,8 +43,7 @@ public final class KeptShard implements Closeable {
                 files.add(describe(Files.createSymbolicLink(scratch.resolve(path.getFileName()), path)));
         }
         files.sort(Comparator.comparingLong(IndexFile::length).reversed());
-        resources = new IndexResources(
-                new IndexResources.Limits(Long.MAX_VALUE, files.getFirst().length(), Duration.ofDays(1)));
+        resources = new IndexResources(new IndexResources.Limits(Long.MAX_VALUE, MAX_MERGED_BYTES, Duration.ofDays(1)));
         storage = LuceneStorage.open(scratch, resources, damage -> {
             throw new AssertionError(damage);
         });

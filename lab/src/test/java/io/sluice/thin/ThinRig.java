@@ -1,6 +1,7 @@
 package io.sluice.thin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.bench.traffic.Assortment;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.Part;
 import io.sluice.bench.traffic.Search;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -53,6 +55,9 @@ public final class ThinRig implements Callable<Integer> {
 
     @Parameters(description = "Where indices are kept. One that is missing is built.")
     private Path home;
+
+    @Option(names = "--catalog", description = "${COMPLETION-CANDIDATES}")
+    private Assortment catalog = Assortment.STANDARD;
 
     @Option(names = "--listings")
     private int count = 31_000_000;
@@ -95,8 +100,8 @@ public final class ThinRig implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ThinListings listings = new ThinListings(new Marketplace(1, count, 1));
-        Path folder = home.resolve("standard-" + count);
+        ThinListings listings = new ThinListings(new Marketplace(catalog, 1, count, 1));
+        Path folder = home.resolve(catalog.name().toLowerCase(Locale.ROOT) + "-" + count);
         if (!Files.exists(folder)) {
             System.out.println("Building " + folder);
             ThinIndex.build(listings, folder);

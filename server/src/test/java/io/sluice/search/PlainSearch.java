@@ -5,6 +5,7 @@ import io.sluice.index.ShardView;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
 import io.sluice.query.QueryCompiler;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,23 +31,28 @@ final class PlainSearch {
 
     /** In the order of shard and document. */
     static List<Match> matches(SearchRig rig, List<Integer> shards, JsonNode query) throws IOException {
-        Query compiled = QueryCompiler.compile(rig.schema, query, 0).query();
         List<Match> matches = new ArrayList<>();
         for (int shard : shards) {
             try (ShardView view = rig.shards.get(shard).acquire()) {
-                IndexSearcher searcher = new IndexSearcher(view.reader());
-                searcher.setQueryCache(null);
-                ScoreDoc[] all = searcher.search(
-                                compiled,
-                                new TopScoreDocCollectorManager(view.reader().maxDoc() + 1, Integer.MAX_VALUE))
-                        .scoreDocs;
-                Arrays.sort(all, Comparator.comparingInt(found -> found.doc));
-                StoredDocuments stored = new StoredDocuments(view.reader());
-                for (ScoreDoc found : all) {
-                    StoredDocument document = stored.read(found.doc, true);
-                    matches.add(new Match(shard, found.doc, found.score, document.id(), Json.parse(document.source())));
-                }
+                matches.addAll(matches(rig.schema, view, shard, query));
             }
+        }
+        return matches;
+    }
+
+    static List<Match> matches(Schema schema, ShardView view, int shard, JsonNode query) throws IOException {
+        Query compiled = QueryCompiler.compile(schema, query, 0).query();
+        IndexSearcher searcher = new IndexSearcher(view.reader());
+        searcher.setQueryCache(null);
+        ScoreDoc[] all = searcher.search(
+                        compiled, new TopScoreDocCollectorManager(view.reader().maxDoc() + 1, Integer.MAX_VALUE))
+                .scoreDocs;
+        Arrays.sort(all, Comparator.comparingInt(found -> found.doc));
+        StoredDocuments stored = new StoredDocuments(view.reader());
+        List<Match> matches = new ArrayList<>();
+        for (ScoreDoc found : all) {
+            StoredDocument document = stored.read(found.doc, true);
+            matches.add(new Match(shard, found.doc, found.score, document.id(), Json.parse(document.source())));
         }
         return matches;
     }

@@ -49,6 +49,10 @@ final class RigShard implements Closeable {
         writer.delete(id);
     }
 
+    void merge() throws IOException {
+        writer.forceMerge(1);
+    }
+
     void publish() throws IOException {
         ShardWriter.Capture capture = writer.capture();
         storage.serve(

@@ -96,8 +96,12 @@ public final class Amendments {
         return !isEmpty() && Column.has(pages[doc >>> PAGE_SHIFT].seqNos, doc);
     }
 
+    public @Nullable Row row(int doc) {
+        return isEmpty() ? null : pages[doc >>> PAGE_SHIFT].find(doc);
+    }
+
     public @Nullable Amendment find(int doc) {
-        Row row = isEmpty() ? null : pages[doc >>> PAGE_SHIFT].find(doc);
+        Row row = row(doc);
         return row == null ? null : decode(row);
     }
 

@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.search.column.Batch;
 import java.io.IOException;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
@@ -22,7 +23,12 @@ interface Aggregation {
         return null;
     }
 
-    /** An aggregation on one shard. */
+    /** Whether documents can be counted in separate tallies, which {@link Tally#add(Tally, int)} then adds or subtracts. */
+    default boolean isAdditive() {
+        return false;
+    }
+
+    /** An aggregation on one shard. If it is additive, threads may open segments at once. */
     @FunctionalInterface
     interface Binding {
         Reader open(LeafReaderContext segment) throws IOException;
@@ -46,6 +52,14 @@ interface Aggregation {
 
         /** Adds what another node wrote. */
         void add(Decoder in);
+
+        /**
+         * With a sign of 1, adds a tally of an equal aggregation that is additive. With -1, takes out one whose documents it has.
+         * That may fail and return false, which leaves it useless.
+         */
+        default boolean add(Tally other, int sign) {
+            throw new UnsupportedOperationException("not additive");
+        }
 
         /** Writes its fields into the open object. */
         void render(Output output) throws IOException;

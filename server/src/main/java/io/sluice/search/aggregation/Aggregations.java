@@ -2,10 +2,12 @@ package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.search.aggregation.Aggregation.Binding;
 import io.sluice.search.aggregation.Aggregation.Reader;
 import io.sluice.search.aggregation.Aggregation.Tally;
+import io.sluice.search.column.Batch;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,7 +19,6 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Collector;
-import org.apache.lucene.search.DocIdStream;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.SimpleCollector;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,30 @@ public final class Aggregations {
     private static final Tally[] NO_TALLIES = {};
     private static final int MAX_PER_LEVEL = 1_000;
 
+    private static final Reader IGNORING = new Reader() {
+        @Override
+        public void collect(int doc, Tally tally) {}
+
+        @Override
+        public boolean tookAll(Batch batch, Tally tally) {
+            return true;
+        }
+    };
+
     private record Named(
             String name, Aggregation aggregation, @Nullable JsonNode meta) {}
 
-    private final List<Named> members;
+    public static final Aggregations NONE = new Aggregations(List.of(), Json.object());
 
-    private Aggregations(List<Named> members) {
+    private final List<Named> members;
+    private final JsonNode definitions;
+    private final boolean additive;
+    private volatile @Nullable String text;
+
+    private Aggregations(List<Named> members, JsonNode definitions) {
         this.members = members;
+        this.definitions = definitions;
+        this.additive = members.stream().allMatch(member -> member.aggregation().isAdditive());
     }
 
     /** Takes the {@code aggs} or {@code aggregations} of a search body. */
@@ -46,14 +64,16 @@ public final class Aggregations {
         JsonNode full = parent.get("aggregations");
         if (brief != null && full != null) throw SluiceException.parsing("give [aggs] or [aggregations], not both");
         JsonNode definitions = brief != null ? brief : full;
-        if (definitions == null) return new Aggregations(List.of());
+        if (definitions == null) return NONE;
         if (!definitions.isObject() || definitions.size() > MAX_PER_LEVEL) {
             throw SluiceException.parsing("[aggs] must be an object with at most " + MAX_PER_LEVEL + " aggregations");
         }
-        return new Aggregations(definitions
-                .propertyStream()
-                .map(entry -> named(entry.getKey(), entry.getValue(), topLevel))
-                .toList());
+        return new Aggregations(
+                definitions
+                        .propertyStream()
+                        .map(entry -> named(entry.getKey(), entry.getValue(), topLevel))
+                        .toList(),
+                definitions);
     }
 
     private static Named named(String name, JsonNode definition, boolean topLevel) {
@@ -114,7 +134,19 @@ public final class Aggregations {
         return members.isEmpty();
     }
 
-    /** Whether some of them ignore the query, and so need {@link #collector} run over every document. */
+    /** See {@link Aggregation#isAdditive}. */
+    public boolean isAdditive() {
+        return additive;
+    }
+
+    /** Two with the same text have buckets that can be added to each other. */
+    public String text() {
+        String known = text;
+        if (known == null) text = known = definitions.toString();
+        return known;
+    }
+
+    /** Whether some of them ignore the query, and so must be shown every document. */
     public boolean hasGlobal() {
         return members.stream().anyMatch(member -> isGlobal(member.aggregation()));
     }
@@ -131,10 +163,11 @@ public final class Aggregations {
         return new Bucket(this, tallies);
     }
 
-    /** Counts a shard's documents into a search's bucket, for either the global aggregations or the others. */
-    public Collector collector(Scope scope, Bucket root, boolean global) throws IOException {
-        Bound bound = bind(scope, aggregation -> isGlobal(aggregation) == global);
-        Batch batch = scope.workspace().batch;
+    /** Counts a shard's few matches into a search's bucket, for all but the global aggregations. */
+    public Collector collector(Scope scope, Bucket root) throws IOException {
+        Bound bound = bind(scope, false);
+        Batch batch = scope.workspace().batch();
+        batch.size = 0;
         return new SimpleCollector() {
             private @Nullable LeafReaderContext segment;
             private @Nullable Filler filler;
@@ -149,13 +182,6 @@ public final class Aggregations {
             public void collect(int doc) throws IOException {
                 batch.add(doc);
                 if (batch.isFull()) countBatch();
-            }
-
-            @Override
-            public void collect(DocIdStream stream) throws IOException {
-                while (batch.addSome(stream)) {
-                    if (batch.isFull()) countBatch();
-                }
             }
 
             @Override
@@ -177,6 +203,11 @@ public final class Aggregations {
         };
     }
 
+    /** For a search's bucket: either the global aggregations or the others. */
+    public Bound bind(Scope scope, boolean global) throws IOException {
+        return bind(scope, aggregation -> isGlobal(aggregation) == global);
+    }
+
     Bound bind(Scope scope) throws IOException {
         return bind(scope, _ -> true);
     }
@@ -185,7 +216,7 @@ public final class Aggregations {
         List<Binding> bindings = new ArrayList<>(members.size());
         for (Named member : members) {
             bindings.add(
-                    wanted.test(member.aggregation()) ? member.aggregation().bind(scope) : _ -> (_, _) -> {});
+                    wanted.test(member.aggregation()) ? member.aggregation().bind(scope) : _ -> IGNORING);
         }
         return segment -> {
             Reader[] readers = new Reader[bindings.size()];
@@ -197,18 +228,24 @@ public final class Aggregations {
 
     /** These aggregations on one shard. */
     @FunctionalInterface
-    interface Bound {
+    public interface Bound {
         Filler open(LeafReaderContext segment) throws IOException;
     }
 
     /** Puts one segment's documents into buckets. */
-    record Filler(Reader[] readers) {
+    public static final class Filler {
+        private final Reader[] readers;
+
+        private Filler(Reader[] readers) {
+            this.readers = readers;
+        }
+
         void collect(int doc, Bucket bucket) throws IOException {
             bucket.count++;
             collectChildren(doc, bucket);
         }
 
-        void collect(Batch batch, Bucket bucket, Runnable pulse) throws IOException {
+        public void collect(Batch batch, Bucket bucket, Runnable pulse) throws IOException {
             bucket.count += batch.size;
             for (int i = 0; i < readers.length; i++) {
                 pulse.run();

@@ -32,6 +32,20 @@ public final class Bucket {
         for (Tally tally : tallies) tally.add(in);
     }
 
+    /** See {@link Tally#add(Tally, int)}. */
+    public boolean add(Bucket other, int sign) {
+        count += sign * other.count;
+        for (int i = 0; i < tallies.length; i++) {
+            if (!tallies[i].add(other.tallies[i], sign)) return false;
+        }
+        return true;
+    }
+
+    /** Its sub-aggregations do not see them. */
+    public void addDocuments(long documents) {
+        count += documents;
+    }
+
     void render(Output output) throws IOException {
         output.json.writeNumberField("doc_count", count);
         renderChildren(output);

@@ -3,6 +3,7 @@ package io.sluice.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.search.column.Batch;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -41,6 +42,11 @@ final class Filters implements Aggregation {
     }
 
     @Override
+    public boolean isAdditive() {
+        return children.isAdditive();
+    }
+
+    @Override
     public Tally newTally(Workspace workspace) {
         return new FixedBuckets(keys.size(), children, workspace) {
             @Override
@@ -66,15 +72,31 @@ final class Filters implements Aggregation {
             for (int i = 0; i < members.length; i++)
                 members[i] = selections.get(i).open(segment);
             Aggregations.Filler filler = bound.open(segment);
-            return (doc, tally) -> {
-                boolean matched = false;
-                for (int i = 0; i < members.length; i++) {
-                    if (!members[i].contains(doc)) continue;
-                    matched = true;
-                    filler.collect(doc, ((FixedBuckets) tally).bucket(i));
+            return new Reader() {
+                @Override
+                public void collect(int doc, Tally tally) throws IOException {
+                    boolean matched = false;
+                    for (int i = 0; i < members.length; i++) {
+                        if (!members[i].contains(doc)) continue;
+                        matched = true;
+                        filler.collect(doc, ((FixedBuckets) tally).bucket(i));
+                    }
+                    if (!matched && keys.size() > members.length)
+                        filler.collect(doc, ((FixedBuckets) tally).bucket(members.length));
                 }
-                if (!matched && keys.size() > members.length)
-                    filler.collect(doc, ((FixedBuckets) tally).bucket(members.length));
+
+                // Sub-aggregations read their segment in order, and so cannot take one bucket after another.
+                @Override
+                public boolean tookAll(Batch batch, Tally tally) throws IOException {
+                    if (!children.isEmpty() || keys.size() > members.length) return false;
+                    for (int i = 0; i < members.length; i++) {
+                        scope.pulse().run();
+                        Batch kept = batch.copy();
+                        members[i].keep(kept);
+                        ((FixedBuckets) tally).bucket(i).count += kept.size;
+                    }
+                    return true;
+                }
             };
         };
     }

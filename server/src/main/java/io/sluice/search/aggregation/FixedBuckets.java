@@ -35,4 +35,13 @@ abstract class FixedBuckets implements Aggregation.Tally {
     public final void add(Decoder in) {
         for (int i = 0; i < buckets.length; i++) bucket(i).add(in);
     }
+
+    @Override
+    public final boolean add(Aggregation.Tally other, int sign) {
+        for (int i = 0; i < buckets.length; i++) {
+            Bucket theirs = ((FixedBuckets) other).buckets[i];
+            if (theirs != null && !bucket(i).add(theirs, sign)) return false;
+        }
+        return true;
+    }
 }

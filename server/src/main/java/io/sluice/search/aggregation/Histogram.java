@@ -7,6 +7,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.ValueFormat;
+import io.sluice.search.column.Batch;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
@@ -88,17 +89,34 @@ final class Histogram implements Aggregation {
         return segment -> {
             NumberColumn.Numbers values = column.open(segment);
             Aggregations.Filler filler = bound.open(segment);
-            return (doc, tally) -> {
-                double previous = Double.NaN;
-                for (int left = values.advance(doc); left > 0; left--) {
-                    double step = grid.stepOf(values.next(), rounding);
-                    if (step != previous && within.test(step)) {
-                        filler.collect(doc, ((Steps) tally).bucket(step));
+            return new Reader() {
+                @Override
+                public void collect(int doc, Tally tally) throws IOException {
+                    double previous = Double.NaN;
+                    for (int left = values.advance(doc); left > 0; left--) {
+                        double step = grid.stepOf(values.next(), rounding);
+                        if (step != previous && within.test(step)) filler.collect(doc, ((Steps) tally).bucket(step));
+                        previous = step;
                     }
-                    previous = step;
+                }
+
+                @Override
+                public boolean tookAll(Batch batch, Tally tally) throws IOException {
+                    int count = children.isEmpty() ? column.readAll(batch, segment, scope.columns()) : -1;
+                    double[] numbers = batch.numbers();
+                    for (int i = 0; i < count; i++) {
+                        double step = grid.stepOf(numbers[i], rounding);
+                        if (within.test(step)) ((Steps) tally).bucket(step).count++;
+                    }
+                    return count >= 0;
                 }
             };
         };
+    }
+
+    @Override
+    public boolean isAdditive() {
+        return children.isAdditive();
     }
 
     @Override
@@ -142,6 +160,16 @@ final class Histogram implements Aggregation {
         public void add(Decoder in) {
             for (int left = in.count(); left > 0; left--)
                 bucket(Scalars.readDouble(in)).add(in);
+        }
+
+        @Override
+        public boolean add(Tally other, int sign) {
+            for (var theirs : ((Steps) other).byStepBits) {
+                Bucket bucket = bucket(Double.longBitsToDouble(theirs.key));
+                if (!bucket.add(theirs.value, sign)) return false;
+                if (bucket.count == 0) byStepBits.remove(theirs.key);
+            }
+            return true;
         }
 
         private void fillGaps(Span wanted) {

@@ -3,10 +3,10 @@ package io.sluice.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.field.MappedAddress;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.search.column.SegmentColumns;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SortedSetDocValues;
@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 record KeywordColumn(@Nullable MappedField field, @Nullable String missing, SegmentTerms dictionaries)
         implements Column {
-    /** With more terms than this for each match, a table of counts costs more than it saves. */
-    private static final int TERMS_PER_MATCH = 16;
-
     @Override
     public Object keyOf(JsonNode value) {
         return keyOf(field, value);
@@ -48,29 +45,9 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Segm
         for (int ordinal = 0; ordinal < ordinals.size(); ordinal++) action.accept(ordinals.term(ordinal));
     }
 
-    /** Passes on each term of the batch with a count, perhaps in parts. It returns false if the terms are not in memory. */
-    boolean countAll(
-            Batch batch,
-            LeafReaderContext segment,
-            Ordinals ordinals,
-            SegmentColumns columns,
-            ObjIntConsumer<String> counted)
-            throws IOException {
-        char[] column = field == null ? null : columns.ordinals(segment.reader(), field.name(), batch.size);
-        if (column == null) return false;
-        if (batch.size < ordinals.size() / TERMS_PER_MATCH) {
-            for (int at = 0; at < batch.size; at++) {
-                int ordinal = column[batch.docs[at]];
-                if (ordinal < ordinals.size()) counted.accept(ordinals.term(ordinal), 1);
-            }
-            return true;
-        }
-        int[] counts = new int[ordinals.realTerms + 1];
-        for (int at = 0; at < batch.size; at++) counts[column[batch.docs[at]]]++;
-        for (int ordinal = 0; ordinal < ordinals.size(); ordinal++) {
-            if (counts[ordinal] > 0) counted.accept(ordinals.term(ordinal), counts[ordinal]);
-        }
-        return true;
+    /** Null if the caller must read its {@code wanted} documents from the file. */
+    SegmentColumns.@Nullable Terms packed(LeafReaderContext segment, Scope scope, int wanted) throws IOException {
+        return field == null ? null : scope.columns().terms(scope.indexName(), segment.reader(), field.name(), wanted);
     }
 
     /** One segment's terms by their numbers in it. The {@code missing} term comes after the real ones. */

@@ -1,10 +1,9 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.ValueFormat;
-import io.sluice.search.syntax.Scalars;
+import io.sluice.search.column.Batch;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -28,8 +27,13 @@ final class Metric implements Aggregation {
     }
 
     @Override
+    public boolean isAdditive() {
+        return true;
+    }
+
+    @Override
     public Tally newTally(Workspace workspace) {
-        return new Stats();
+        return new Shown();
     }
 
     @Override
@@ -54,8 +58,7 @@ final class Metric implements Aggregation {
                 public boolean tookAll(Batch batch, Tally tally) throws IOException {
                     int count = column.readAll(batch, segment, scope.columns());
                     if (count < 0) return false;
-                    double[] numbers = batch.numbers();
-                    for (int i = 0; i < count; i++) ((Stats) tally).add(numbers[i]);
+                    ((Stats) tally).add(batch.numbers(), count);
                     return true;
                 }
             };
@@ -70,50 +73,15 @@ final class Metric implements Aggregation {
         return STATS.contains(name) || name.equals("count") ? tally -> ((Stats) tally).value(name) : null;
     }
 
-    private final class Stats implements Tally {
-        private long count;
-        private double min = Double.POSITIVE_INFINITY;
-        private double max = Double.NEGATIVE_INFINITY;
-        private double sum;
-
-        /** What rounding has dropped from the sum, as in Kahan's summation. */
-        private double dropped;
-
-        void add(double value) {
-            add(1, value, value, value);
-        }
-
-        void add(long values, double least, double most, double total) {
-            count += values;
-            min = Math.min(min, least);
-            max = Math.max(max, most);
-            double term = total + dropped;
-            double next = sum + term;
-            dropped = Double.isFinite(next) ? term - (next - sum) : 0;
-            sum = next;
-        }
-
-        double value(String name) {
-            return switch (name) {
-                case "min" -> min;
-                case "max" -> max;
-                case "sum" -> sum;
-                case "avg" -> sum / (double) count;
-                default -> (double) count;
-            };
-        }
-
+    private final class Shown extends Stats implements Tally {
         @Override
         public void writeTo(Encoder out, boolean whole) {
-            out.number(count);
-            Scalars.writeDouble(min, out);
-            Scalars.writeDouble(max, out);
-            Scalars.writeDouble(sum, out);
+            write(out);
         }
 
         @Override
-        public void add(Decoder in) {
-            add(in.number(), Scalars.readDouble(in), Scalars.readDouble(in), Scalars.readDouble(in));
+        public boolean add(Tally other, int sign) {
+            return addAll((Stats) other, sign);
         }
 
         @Override

@@ -4,8 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.ValueFormat;
+import io.sluice.search.column.Batch;
+import io.sluice.search.column.PackedNumbers;
+import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.lucene.index.DocValues;
@@ -78,16 +82,12 @@ final class NumberColumn implements Column {
 
     /** Puts the batch's values into {@link Batch#numbers}, and returns how many there are. -1 if they are not in memory. */
     int readAll(Batch batch, LeafReaderContext segment, SegmentColumns columns) throws IOException {
-        long[] column = mapped ? columns.numbers(segment.reader(), field.name(), batch.size) : null;
+        PackedNumbers column = mapped ? columns.numbers(segment.reader(), field.name(), batch.size) : null;
         if (column == null) return -1;
-        double[] numbers = batch.numbers();
-        int count = 0;
-        for (int at = 0; at < batch.size; at++) {
-            long value = column[batch.docs[at]];
-            if (value != SegmentColumns.NO_NUMBER) numbers[count++] = field.decode(value);
-            else if (missing != null) numbers[count++] = missing.doubleValue();
-        }
-        return count;
+        int count = column.read(batch, field);
+        if (missing == null) return count;
+        Arrays.fill(batch.numbers(), count, batch.size, missing.doubleValue());
+        return batch.size;
     }
 
     /** One segment's values. */

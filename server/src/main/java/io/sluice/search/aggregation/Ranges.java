@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.ValueFormat;
+import io.sluice.search.column.Batch;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A bucket for each of several ranges, which include their {@code from} and not their {@code to}. */
 final class Ranges implements Aggregation {
     /** With more ranges, a pass over the values for each is slower than placing each value. */
-    private static final int MAX_PASSES = 16;
+    private static final int MAX_PASSES = 64;
 
     private record Range(
             @Nullable String key,
@@ -38,14 +39,7 @@ final class Ranges implements Aggregation {
     }
 
     /** A range's ends as numbers, and its position in the request. */
-    private record Span(int position, double from, double to) {
-        /** The values come in no order, so it avoids a branch that the processor could not predict. */
-        int count(double[] values, int length) {
-            int inside = 0;
-            for (int i = 0; i < length; i++) inside += (from <= values[i] ? 1 : 0) & (values[i] < to ? 1 : 0);
-            return inside;
-        }
-    }
+    private record Span(int position, double from, double to) {}
 
     private final String type;
     private final FieldSource source;
@@ -110,12 +104,28 @@ final class Ranges implements Aggregation {
                     if (!children.isEmpty() || spans.length > MAX_PASSES) return false;
                     int count = column.readAll(batch, segment, scope.columns());
                     if (count < 0) return false;
-                    for (Span span : spans)
-                        ((FixedBuckets) tally).bucket(span.position()).count += span.count(batch.numbers(), count);
+                    // One range mostly begins where the last ended, so each bound takes one pass.
+                    double reached = Double.NEGATIVE_INFINITY;
+                    int below = 0;
+                    for (Span span : spans) {
+                        int before = span.from() == reached ? below : countBelow(batch, count, span.from());
+                        reached = span.to();
+                        below = countBelow(batch, count, reached);
+                        if (below > before) ((FixedBuckets) tally).bucket(span.position()).count += below - before;
+                    }
                     return true;
                 }
             };
         };
+    }
+
+    private static int countBelow(Batch batch, int count, double bound) {
+        return DoubleLanes.countBelow(batch.numbers(), count, bound);
+    }
+
+    @Override
+    public boolean isAdditive() {
+        return children.isAdditive();
     }
 
     @Override

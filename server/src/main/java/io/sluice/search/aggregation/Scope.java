@@ -2,6 +2,8 @@ package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Schema;
+import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.match.Conditions;
 import io.sluice.search.request.SearchRequest;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -11,17 +13,30 @@ import org.apache.lucene.search.Query;
 /**
  * One shard as aggregations see it.
  *
+ * @param candidates at most how many documents of a segment they will be shown
  * @param queries compiles a filter for this shard's index
  * @param pulse throws if the search is to stop
  */
 public record Scope(
         String indexName,
         Schema schema,
-        IndexSearcher searcher,
+        Conditions conditions,
+        long candidates,
         Function<JsonNode, Query> queries,
         LongSupplier nowMillis,
         SegmentTerms terms,
-        SegmentColumns columns,
         Workspace workspace,
         Runnable pulse,
-        Function<SearchRequest, HitPicker> pickers) {}
+        Function<SearchRequest, HitPicker> pickers) {
+    public IndexSearcher searcher() {
+        return conditions.searcher();
+    }
+
+    SegmentColumns columns() {
+        return conditions.columns();
+    }
+
+    public Scope with(Conditions other, long fewer, LongSupplier clock) {
+        return new Scope(indexName, schema, other, fewer, queries, clock, terms, workspace, pulse, pickers);
+    }
+}

@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ public final class SegmentTerms {
     /** The terms by ordinal, or none if there are too many to keep. */
     String[] of(LeafReader segment, String field, SortedSetDocValues values) throws IOException {
         if (values.getValueCount() > MAX_BYTES_PER_FIELD / BYTES_PER_STRING) return new String[0];
-        Key key = new Key(segment.getCoreCacheHelper().getKey(), field);
+        Key key = new Key(LiveSegment.of(segment).coreKey().getKey(), field);
         String[] terms = cache.getIfPresent(key);
         if (terms == null) {
             terms = decode(values);

@@ -1,14 +1,11 @@
 package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.search.column.Batch;
+import io.sluice.search.match.Condition;
+import io.sluice.search.match.Matcher;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.TwoPhaseIterator;
-import org.apache.lucene.search.Weight;
 
 /** Some of a shard's documents. */
 @FunctionalInterface
@@ -19,35 +16,32 @@ interface Selection {
     @FunctionalInterface
     interface Members {
         boolean contains(int doc) throws IOException;
+
+        /** Drops the others from the batch. */
+        default void keep(Batch batch) throws IOException {
+            int kept = 0;
+            for (int i = 0; i < batch.size; i++) {
+                if (contains(batch.docs[i])) batch.docs[kept++] = batch.docs[i];
+            }
+            batch.size = kept;
+        }
     }
 
     static Selection matching(JsonNode query, Scope scope) throws IOException {
-        IndexSearcher searcher = scope.searcher();
-        Weight weight =
-                searcher.createWeight(searcher.rewrite(scope.queries().apply(query)), ScoreMode.COMPLETE_NO_SCORES, 1);
+        Condition condition = scope.conditions().of(scope.queries().apply(query));
         return segment -> {
-            Scorer scorer = weight.scorer(segment);
-            return scorer == null ? _ -> false : members(scorer);
-        };
-    }
-
-    private static Members members(Scorer scorer) {
-        TwoPhaseIterator check = scorer.twoPhaseIterator();
-        DocIdSetIterator candidates = check == null ? scorer.iterator() : check.approximation();
-        return new Members() {
-            // A two-phase check may run only once for a document, which several parent buckets may ask about.
-            private int lastDoc = -1;
-            private boolean lastAnswer;
-
-            @Override
-            public boolean contains(int doc) throws IOException {
-                if (doc != lastDoc) {
-                    if (candidates.docID() < doc) candidates.advance(doc);
-                    lastAnswer = candidates.docID() == doc && (check == null || check.matches());
-                    lastDoc = doc;
+            Matcher matcher = condition.open(segment, scope.candidates());
+            return new Members() {
+                @Override
+                public boolean contains(int doc) throws IOException {
+                    return matcher.matches(doc);
                 }
-                return lastAnswer;
-            }
+
+                @Override
+                public void keep(Batch batch) throws IOException {
+                    batch.size = matcher.keep(batch.docs, batch.size);
+                }
+            };
         };
     }
 }

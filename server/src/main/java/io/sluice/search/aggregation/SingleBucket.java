@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
+import io.sluice.search.column.Batch;
 import java.io.IOException;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ final class SingleBucket implements Aggregation {
     }
 
     @Override
+    public boolean isAdditive() {
+        return children.isAdditive();
+    }
+
+    @Override
     public Tally newTally(Workspace workspace) {
         return new FixedBuckets(1, children, workspace) {
             @Override
@@ -69,8 +75,19 @@ final class SingleBucket implements Aggregation {
         return segment -> {
             Selection.Members members = selection.open(segment);
             Aggregations.Filler filler = bound.open(segment);
-            return (doc, tally) -> {
-                if (members.contains(doc)) filler.collect(doc, ((FixedBuckets) tally).bucket(0));
+            return new Reader() {
+                @Override
+                public void collect(int doc, Tally tally) throws IOException {
+                    if (members.contains(doc)) filler.collect(doc, ((FixedBuckets) tally).bucket(0));
+                }
+
+                @Override
+                public boolean tookAll(Batch batch, Tally tally) throws IOException {
+                    Batch kept = batch.copy();
+                    members.keep(kept);
+                    if (kept.size > 0) filler.collect(kept, ((FixedBuckets) tally).bucket(0), scope.pulse());
+                    return true;
+                }
             };
         };
     }

@@ -6,16 +6,16 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.MappedField.DocValues;
 import io.sluice.mapping.field.ValueFormat;
+import io.sluice.search.column.Batch;
+import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +33,7 @@ final class Terms implements Aggregation {
     private final boolean showError;
     private final BucketOrder order;
     private final TermFilter filter;
+    private final boolean filtered;
 
     Terms(JsonOptions options, Aggregations children) {
         this.source = new FieldSource("terms", options, "keyword");
@@ -44,6 +45,7 @@ final class Terms implements Aggregation {
         this.showError = options.flag("show_term_doc_count_error", false);
         this.order = BucketOrder.parse(options.get("order"), children, BucketOrder.BY_COUNT);
         this.filter = TermFilter.parse(options);
+        this.filtered = options.get("include") != null || options.get("exclude") != null;
         // These two choose among OpenSearch's algorithms, and change no answer.
         Options.choice(options, "execution_hint", "map", "global_ordinals");
         Options.choice(options, "collect_mode", "depth_first", "breadth_first");
@@ -57,6 +59,11 @@ final class Terms implements Aggregation {
             case DOUBLE -> "dterms";
             case KEYWORD, NONE -> "sterms";
         };
+    }
+
+    @Override
+    public boolean isAdditive() {
+        return children.isEmpty() && minCount > 0;
     }
 
     @Override
@@ -75,9 +82,11 @@ final class Terms implements Aggregation {
         Predicate<Object> wanted = filter.on(column);
         Aggregations.Bound bound = children.bind(scope);
         if (minCount == 0) noteEveryKey(scope, column, wanted);
-        return segment -> column instanceof KeywordColumn keywords
-                ? byOrdinal(keywords, wanted, bound, segment, scope)
-                : byKey(column.open(segment), wanted, bound.open(segment));
+        if (!(column instanceof KeywordColumn keywords))
+            return segment -> byKey(column.open(segment), wanted, bound.open(segment));
+        return segment -> children.isEmpty()
+                ? byId(keywords, wanted, bound, segment, scope)
+                : byOrdinal(keywords, wanted, bound, segment, scope);
     }
 
     private Reader byOrdinal(
@@ -89,24 +98,35 @@ final class Terms implements Aggregation {
             throws IOException {
         KeywordColumn.Ordinals ordinals = keywords.open(segment);
         boolean mostAreDropped = !children.isEmpty() && !order.usesChildren() && ordinals.size() / 2 > nodeSize;
-        Reader oneByOne = new ByOrdinal(
+        return new ByOrdinal(
                 ordinals,
                 wanted,
                 bound.open(segment),
                 mostAreDropped ? table -> new Postponed(keywords, bound, segment, table, scope) : null);
-        if (!children.isEmpty()) return oneByOne;
+    }
+
+    /** It opens the segment's file only if the field is not in memory. */
+    private Reader byId(
+            KeywordColumn keywords,
+            Predicate<Object> wanted,
+            Aggregations.Bound bound,
+            LeafReaderContext segment,
+            Scope scope) {
         return new Reader() {
+            private SegmentColumns.@Nullable Terms packed;
+            private @Nullable Reader fromFile;
+
             @Override
             public void collect(int doc, Tally tally) throws IOException {
-                oneByOne.collect(doc, tally);
+                if (fromFile == null) fromFile = byOrdinal(keywords, wanted, bound, segment, scope);
+                fromFile.collect(doc, tally);
             }
 
             @Override
             public boolean tookAll(Batch batch, Tally tally) throws IOException {
-                return keywords.countAll(batch, segment, ordinals, scope.columns(), (term, count) -> {
-                    Bucket bucket = ((Counts) tally).bucketIf(wanted, term);
-                    if (bucket != null) bucket.count += count;
-                });
+                if (packed == null) packed = keywords.packed(segment, scope, batch.size);
+                if (packed != null) ((Counts) tally).count(packed, batch, keywords, wanted);
+                return packed != null;
             }
         };
     }
@@ -132,89 +152,23 @@ final class Terms implements Aggregation {
         };
     }
 
-    /** Finds a keyword's bucket by its ordinal in the segment, once enough matches have come to pay for the table. */
-    private static final class ByOrdinal implements Reader {
-        private static final int ORDINALS_PER_MATCH = 32;
-
-        /** Fewer do not repay opening the segment's values a second time. */
-        private static final int MATCHES_BEFORE_POSTPONING = 128;
-
-        private final KeywordColumn.Ordinals ordinals;
-        private final Predicate<Object> wanted;
-        private final Aggregations.Filler filler;
-        private @Nullable Bucket[] table = {};
-        private @Nullable Tally tableOwner;
-        private int matches;
-        private final @Nullable Function<@Nullable Bucket[], Postponed> postponer;
-        private @Nullable Postponed postponed;
-
-        ByOrdinal(
-                KeywordColumn.Ordinals ordinals,
-                Predicate<Object> wanted,
-                Aggregations.Filler filler,
-                @Nullable Function<@Nullable Bucket[], Postponed> postponer) {
-            this.postponer = postponer;
-            this.ordinals = ordinals;
-            this.wanted = wanted;
-            this.filler = filler;
-        }
-
-        @Override
-        @SuppressWarnings("ReferenceEquality")
-        public void collect(int doc, Tally tally) throws IOException {
-            matches++;
-            if (tableOwner == null && matches > ordinals.size() / ORDINALS_PER_MATCH) {
-                tableOwner = tally;
-                table = new Bucket[ordinals.size()];
-            }
-            if (postponer != null && postponed == null && tally == tableOwner && matches > MATCHES_BEFORE_POSTPONING) {
-                postponed = postponer.apply(table);
-                ((Counts) tally).postponed.add(postponed);
-            }
-            Postponed later = tally == tableOwner ? postponed : null;
-            if (later != null) later.add(doc);
-            for (int left = ordinals.advance(doc); left > 0; left--) {
-                int ordinal = ordinals.next();
-                Bucket bucket = tally == tableOwner ? table[ordinal] : null;
-                if (bucket == null) {
-                    bucket = ((Counts) tally).bucketIf(wanted, ordinals.term(ordinal));
-                    if (bucket == null) continue;
-                    if (tally == tableOwner) table[ordinal] = bucket;
-                }
-                if (later == null) filler.collect(doc, bucket);
-                else bucket.count++;
-            }
-        }
-    }
-
-    private final class Counts implements Tally {
-        private final Workspace workspace;
-        private final Map<Object, Bucket> buckets = new HashMap<>();
-
+    private final class Counts extends TermBuckets implements Tally {
         /** For each key, the share of {@link #error} that comes from nodes that did report it. */
         private final Map<Object, Long> errorRuledOut = new HashMap<>();
 
-        private final List<Postponed> postponed = new ArrayList<>(0);
         private long unreported;
 
         /** The most documents that a key can have on the nodes that left it out. */
         private long error;
 
         Counts(Workspace workspace) {
-            this.workspace = workspace;
+            super(children, workspace);
         }
 
-        @Nullable
-        Bucket bucketIf(Predicate<Object> wanted, Object key) {
-            Bucket bucket = buckets.get(key);
-            return bucket != null || !wanted.test(key) ? bucket : bucket(key);
-        }
-
-        private Bucket bucket(Object key) {
-            return buckets.computeIfAbsent(key, _ -> {
-                if (key instanceof String text) workspace.charge(text.length());
-                return children.newBucket(workspace);
-            });
+        @Override
+        public boolean add(Tally other, int sign) {
+            addAll((TermBuckets) other, sign);
+            return true;
         }
 
         private long documentsOutside(List<Map.Entry<Object, Bucket>> top, long leastCount) {
@@ -226,14 +180,16 @@ final class Terms implements Aggregation {
 
         @Override
         public void writeTo(Encoder out, boolean whole) {
-            if (minCount == 0) workspace.knownKeys(Terms.this).forEach(this::bucket);
             int leastCount = whole ? minCount : nodeMinCount;
+            boolean mostDocumentsWin = order.leader() == BucketOrder.Leader.MOST_DOCUMENTS && !filtered && minCount > 0;
+            Rest rest = settle(mostDocumentsWin ? nodeSize : Integer.MAX_VALUE, leastCount);
+            if (minCount == 0) workspace.knownKeys(Terms.this).forEach(this::bucket);
             List<Map.Entry<Object, Bucket>> top = order.top(buckets, whole ? size : nodeSize, leastCount);
             Postponed.replay(postponed, top);
             postponed.clear();
-            out.number(documentsOutside(top, leastCount));
+            out.number(rest.documents + documentsOutside(top, leastCount));
             out.number(
-                    whole || buckets.size() <= nodeSize || top.isEmpty()
+                    whole || (buckets.size() <= nodeSize && !rest.any) || top.isEmpty()
                             ? 0
                             : errorAfter(top.getLast().getValue()));
             out.list(top, (entry, _) -> {

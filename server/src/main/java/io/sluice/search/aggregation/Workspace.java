@@ -1,12 +1,13 @@
 package io.sluice.search.aggregation;
 
 import io.sluice.error.SluiceException;
+import io.sluice.search.column.Batch;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
-/** The memory that one search's aggregations hold on one node. It refuses to grow past its limit. */
+/** The memory that one search's aggregations hold on one node. It refuses to grow past its limit. Any thread may charge it. */
 public final class Workspace {
     /** The most buckets that an answer may show. */
     static final int MAX_BUCKETS = 65_535;
@@ -18,10 +19,9 @@ public final class Workspace {
     private final long limitBytes;
     private final LongConsumer hold;
     private final IdentityHashMap<Aggregation, Set<Object>> knownKeys = new IdentityHashMap<>(2);
+    private final Batch batch = new Batch();
     private long usedBytes;
     private long heldBytes;
-
-    final Batch batch = new Batch();
 
     /** One that no budget counts. */
     public Workspace(long limitBytes) {
@@ -34,11 +34,25 @@ public final class Workspace {
         this.limitBytes = Math.max(limitBytes, 2L * MAX_BUCKETS * BYTES_PER_BUCKET);
     }
 
+    /** For counts that outlast the search. Their cache limits them. */
+    public Workspace forKeeping() {
+        return new Workspace(Long.MAX_VALUE);
+    }
+
+    public synchronized long usedBytes() {
+        return usedBytes;
+    }
+
+    /** For the search's own thread. */
+    public Batch batch() {
+        return batch;
+    }
+
     static SluiceException tooManyBuckets(String reason) {
         return new SluiceException(400, "too_many_buckets_exception", "Trying to create too many buckets. " + reason);
     }
 
-    void charge(long bytes) {
+    synchronized void charge(long bytes) {
         usedBytes += bytes;
         if (usedBytes > limitBytes) {
             throw tooManyBuckets("Counting them needs more than the " + (limitBytes >> 20)

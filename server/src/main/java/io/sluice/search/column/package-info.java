@@ -1,5 +1,5 @@
 /**
- * The values of much-read fields, packed in memory for each segment. Read {@link io.sluice.search.column.Thresholds} first.
+ * The values of much-read fields, packed in memory for each segment. Read {@link io.sluice.search.column.SegmentColumns} first.
  */
 @NullMarked
 package io.sluice.search.column;

@@ -1,6 +1,8 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.aggregation.SegmentColumns;
+import io.sluice.search.column.PackedNumbers;
+import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.match.NumberRange;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
@@ -61,14 +63,9 @@ final class Candidates {
 
     /** It returns false if the field's values are not in memory. */
     boolean keptFromMemory(NumberRange range, SegmentColumns columns) throws IOException {
-        long[] values = columns.numbers(segment.reader(), range.field(), size);
-        if (values == null) return false;
-        int kept = 0;
-        for (int i = 0; i < size; i++) {
-            docs[kept] = docs[i];
-            kept += range.count(values[docs[i]]);
-        }
-        size = kept;
+        PackedNumbers.Within within = range.inMemory(segment.reader(), columns, size);
+        if (within == null) return false;
+        size = within.keep(docs, size);
         return true;
     }
 

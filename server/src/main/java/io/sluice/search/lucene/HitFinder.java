@@ -15,10 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.FieldDoc;
-import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
@@ -27,7 +24,6 @@ import org.apache.lucene.search.TopDocsCollector;
 import org.apache.lucene.search.TopFieldCollector;
 import org.apache.lucene.search.TopFieldCollectorManager;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
-import org.apache.lucene.search.TotalHitCountCollector;
 import org.apache.lucene.search.TotalHits;
 import org.apache.lucene.search.grouping.FirstPassGroupingCollector;
 import org.apache.lucene.search.grouping.SearchGroup;
@@ -114,22 +110,11 @@ final class HitFinder {
 
     private long count(int limit) throws IOException {
         if (limit == SearchRequest.COUNT_NONE) return 0;
-        TotalHitCountCollector counter = new TotalHitCountCollector() {
-            @Override
-            public LeafCollector getLeafCollector(LeafReaderContext segment) throws IOException {
-                if (getTotalHits() > limit) throw new CollectionTerminatedException();
-                return super.getLeafCollector(segment);
-            }
-        };
-        // The counter asks the weight about each segment, so it must see the shard's own segments, not renumbered ones.
-        long listed = 0;
+        long total = 0;
         for (ShardScanner shard : group.shards) {
-            if (listed + counter.getTotalHits() > limit) break;
-            Shortlist few = shard.shortlist(plan.hitQuery);
-            if (few == null) shard.scan(plan.hitQuery.whole, counter);
-            else listed += few.size();
+            if (total <= limit) total += shard.count(plan.hitQuery, limit - total);
         }
-        return listed + counter.getTotalHits();
+        return total;
     }
 
     private TopDocs top(TopDocsCollector<?> collector) throws IOException {

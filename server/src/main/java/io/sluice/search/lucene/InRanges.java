@@ -1,6 +1,8 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.aggregation.SegmentColumns;
+import io.sluice.search.column.PackedNumbers;
+import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.match.NumberRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +23,11 @@ final class InRanges implements Bits {
     /** And opening the points as much as reading this many. */
     private static final int VALUES_PER_OPENING = 4_096;
 
-    private final NumberRange range;
-    private final long[] values;
+    private final PackedNumbers.Within range;
     private final Bits others;
 
-    private InRanges(NumberRange range, long[] values, Bits others) {
+    private InRanges(PackedNumbers.Within range, Bits others) {
         this.range = range;
-        this.values = values;
         this.others = others;
     }
 
@@ -47,9 +47,10 @@ final class InRanges implements Bits {
             Bits docs = reader.getLiveDocs() == null ? new MatchAllBits(reader.maxDoc()) : reader.getLiveDocs();
             for (NumberRange range : ranges) {
                 int worth = VALUES_PER_OPENING + reader.maxDoc() / DOCS_PER_VALUE_READ;
-                long[] values = columns.numbers(reader, range.field(), worth);
-                if (values == null) complete = false;
-                else docs = new InRanges(range, values, docs);
+                if (range.covers(reader)) continue;
+                PackedNumbers.Within within = range.inMemory(reader, columns, worth);
+                if (within == null) complete = false;
+                else docs = new InRanges(within, docs);
             }
             passed.add(docs);
         }
@@ -58,11 +59,11 @@ final class InRanges implements Bits {
 
     @Override
     public boolean get(int doc) {
-        return range.count(values[doc]) == 1 && others.get(doc);
+        return range.has(doc) && others.get(doc);
     }
 
     @Override
     public int length() {
-        return values.length;
+        return others.length();
     }
 }

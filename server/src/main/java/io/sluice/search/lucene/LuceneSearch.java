@@ -5,12 +5,15 @@ import io.sluice.index.document.StoredDocuments;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.aggregation.Bucket;
 import io.sluice.search.aggregation.Scope;
-import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.search.aggregation.SegmentTerms;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.best.KeptFinalists;
+import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.count.Census;
+import io.sluice.search.count.KeptCounts;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
+import io.sluice.search.match.Conditions;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeQuery.Share;
@@ -22,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.LRUQueryCache;
@@ -34,12 +38,13 @@ import org.jspecify.annotations.Nullable;
  * Searches several shards as one. Any thread may call it.
  *
  * <p>It keeps what outlasts a refresh: compiled requests, and for each segment the documents that a frequent filter matches, and
- * the terms and values of facet fields. Deletes are applied afterwards. Scores are never kept, since every checkpoint changes the
+ * the terms and values of facet fields, and the counts of costly searches. They are corrected for later changes. Scores are never kept, since every checkpoint changes the
  * statistics behind them.
  */
 public final class LuceneSearch {
     private static final int MAX_CACHED_FILTERS = 10_000;
     private static final int FILTER_HISTORY = 4_096;
+    private static final int MAX_COUNTED_WITH_HITS = 100_000;
 
     /** A smaller segment is soon merged away, and is as quick to search as to look up. */
     private static final int MIN_DOCS_TO_CACHE = 2_000;
@@ -52,6 +57,7 @@ public final class LuceneSearch {
     private final KeptFinalists finalists;
     private final SegmentTerms terms;
     private final SegmentColumns columns;
+    private final KeptCounts kept;
     private final LRUQueryCache filters;
     private final QueryCachingPolicy frequentFilters = new UsageTrackingQueryCachingPolicy(FILTER_HISTORY);
 
@@ -64,11 +70,16 @@ public final class LuceneSearch {
         this.plans = new Plans(memory.plans());
         this.terms = new SegmentTerms(memory.facetTerms());
         this.columns = new SegmentColumns(memory.columns());
+        this.kept = new KeptCounts(memory.keptCounts());
         this.filters = new LRUQueryCache(
                 MAX_CACHED_FILTERS,
                 memory.filters(),
                 segment -> segment.reader().maxDoc() >= MIN_DOCS_TO_CACHE,
                 MAX_CACHING_SLOWDOWN);
+    }
+
+    public KeptCounts keptCounts() {
+        return kept;
     }
 
     /** The shards are in the order of their ranks. */
@@ -77,26 +88,31 @@ public final class LuceneSearch {
         Run run = new Run(task, shards, pulse);
         SearchRequest request = task.body().request();
         // A scroll counts and aggregates on its first page only.
-        Bucket root = task.body().aggregations().isEmpty() || task.after() != null ? null : run.aggregate();
-        boolean counted = root != null && request.postFilter() == null;
-        Matches matches = run.find(counted || task.after() != null ? SearchRequest.COUNT_NONE : countLimit);
+        boolean firstPage = task.after() == null;
+        Aggregations aggregations = firstPage ? task.body().aggregations() : Aggregations.NONE;
+        Bucket root = aggregations.isEmpty() ? null : run.count(aggregations, plan -> plan.query);
+        Bucket counted = request.postFilter() == null ? root : null;
+        // Counting apart from the hits lets those be found without visiting every match.
+        if (counted == null && firstPage && countLimit > MAX_COUNTED_WITH_HITS)
+            counted = run.count(Aggregations.NONE, plan -> plan.hitQuery);
+        Matches matches = run.find(counted != null || !firstPage ? SearchRequest.COUNT_NONE : countLimit);
         List<Hit> hits = switch (share) {
             case WHOLE -> run.fetch(matches.hits(), request.from());
             case FETCH_ALL -> run.fetch(matches.hits(), 0);
             case FETCH_LATER -> matches.hits();
         };
-        Encoder aggregations = new Encoder();
-        if (root != null) root.writeTo(aggregations, share == Share.WHOLE);
+        Encoder buckets = new Encoder();
+        if (root != null) root.writeTo(buckets, share == Share.WHOLE);
         // A scroll's later pages do not aggregate, so their plans have not shown whether they read the clock.
-        if (task.after() == null) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
+        if (firstPage) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
         return new Result(
                 new Findings(
                         new Matches(
-                                counted ? run.aggregated : matches.total(),
-                                !counted && matches.atLeast(),
+                                counted != null ? counted.count() : matches.total(),
+                                counted == null && matches.atLeast(),
                                 matches.maxScore(),
                                 hits),
-                        aggregations.toBytes()),
+                        buckets.toBytes()),
                 run.compiled.values().stream().noneMatch(Plan::usesClock));
     }
 
@@ -107,11 +123,13 @@ public final class LuceneSearch {
 
     /** One shard in one search. */
     private static final class Part {
+        final Object identity;
         final Plan plan;
         final ShardScanner scanner;
         private @Nullable StoredDocuments documents;
 
-        Part(Plan plan, ShardScanner scanner) {
+        Part(OpenShard shard, Plan plan, ShardScanner scanner) {
+            this.identity = List.of(shard.index(), shard.reader().directory());
             this.plan = plan;
             this.scanner = scanner;
         }
@@ -131,9 +149,6 @@ public final class LuceneSearch {
         private final Map<IndexRef, Plan> compiled = new LinkedHashMap<>();
         private final Map<Integer, Part> byRank = new LinkedHashMap<>();
 
-        /** How many documents matched the query while aggregating. */
-        private long aggregated;
-
         Run(Task task, List<OpenShard> shards, Pulse pulse) {
             this.task = task;
             this.request = task.body().request();
@@ -145,40 +160,50 @@ public final class LuceneSearch {
                 byRank.put(
                         shard.rank(),
                         new Part(
+                                shard,
                                 compiled.computeIfAbsent(shard.index(), index -> plans.of(task, index, shard.schema())),
                                 scanner));
             }
         }
 
-        Bucket aggregate() throws IOException {
-            Aggregations aggregations = task.body().aggregations();
+        Bucket count(Aggregations aggregations, Function<Plan, Conjunction> queries) throws IOException {
             Workspace workspace = new Workspace(memory.oneSearch(), pulse::hold);
             Bucket root = aggregations.newBucket(workspace);
+            Census census = new Census(aggregations, root, workspace, kept);
             for (Part part : byRank.values()) {
-                Plan plan = part.plan;
-
-                long before = root.count();
-                part.scanner.scan(
-                        plan.query, aggregations.collector(scope(part, plan.query.whole, workspace), root, false));
-                aggregated += root.count() - before;
-                if (aggregations.hasGlobal())
-                    part.scanner.scan(
-                            plan.everything,
-                            aggregations.collector(scope(part, plan.everything, workspace), root, true));
+                Conjunction query = queries.apply(part.plan);
+                Shortlist few = part.scanner.shortlist(query);
+                Scope scope = scope(part, query.whole, few == null ? Long.MAX_VALUE : few.size(), workspace);
+                if (few == null) census.add(part.identity, scope, query.whole, false);
+                else few.replay(aggregations.collector(scope, root), pulse);
             }
+            census.finish(pulse.helpers());
+            if (aggregations.hasGlobal()) countGlobal(aggregations, root, workspace);
             return root;
         }
 
-        private Scope scope(Part part, Query counted, Workspace workspace) {
+        /** The bucket's own count stays that of the query. */
+        private void countGlobal(Aggregations aggregations, Bucket root, Workspace workspace) throws IOException {
+            long matches = root.count();
+            Census census = new Census(aggregations, root, workspace, kept);
+            for (Part part : byRank.values()) {
+                Query everything = part.plan.everything;
+                census.add(part.identity, scope(part, everything, Long.MAX_VALUE, workspace), everything, true);
+            }
+            census.finish(pulse.helpers());
+            root.addDocuments(matches - root.count());
+        }
+
+        private Scope scope(Part part, Query counted, long candidates, Workspace workspace) {
             Plan plan = part.plan;
             return new Scope(
                     plan.indexName,
                     plan.schema,
-                    part.scanner,
+                    new Conditions(part.scanner, columns),
+                    candidates,
                     plan::filter,
                     plan::now,
                     terms,
-                    columns,
                     workspace,
                     pulse::beat,
                     hits -> new BucketHits(new Plan(hits, plan), counted, part.scanner, pulse));

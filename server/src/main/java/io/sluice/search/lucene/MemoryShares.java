@@ -21,19 +21,23 @@ public record MemoryShares(long heapBytes) {
     }
 
     long facetTerms() {
-        return heapBytes / 64;
+        return heapBytes / 128;
     }
 
     long columns() {
-        return heapBytes / 32;
+        return heapBytes / 128 * 11;
+    }
+
+    long keptCounts() {
+        return heapBytes / 64;
     }
 
     long filters() {
-        return heapBytes / 24;
+        return heapBytes / 128 * 3;
     }
 
     public long results() {
-        return heapBytes / 32;
+        return heapBytes / 64;
     }
 
     /** For the bodies of open scrolls and points in time. */

@@ -1,5 +1,7 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.count.Helpers;
+
 /** Long work beats this now and then. It throws {@link java.util.concurrent.CancellationException} to stop the work. */
 @FunctionalInterface
 public interface Pulse {
@@ -7,4 +9,9 @@ public interface Pulse {
 
     /** Call it before allocating much. It throws a 429 if the node has no room, and the bytes count until the work ends. Any thread may. */
     default void hold(long bytes) {}
+
+    /** Threads that may share the work, and beat this too. */
+    default Helpers helpers() {
+        return Helpers.NONE;
+    }
 }

@@ -1,7 +1,11 @@
 package io.sluice.search.lucene;
 
 import io.sluice.error.SluiceException;
-import io.sluice.search.aggregation.SegmentColumns;
+import io.sluice.search.column.Batch;
+import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.match.Condition;
+import io.sluice.search.match.Conditions;
+import io.sluice.search.match.Scan;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.DirectoryReader;
@@ -53,6 +57,21 @@ final class ShardScanner extends IndexSearcher {
             listedFor = query;
         }
         return shortlist;
+    }
+
+    /** The number of matches, if that is at most the limit, or else some number above the limit. */
+    long count(Conjunction query, long limit) throws IOException {
+        Shortlist few = shortlist(query);
+        if (few != null) return few.size();
+        Condition condition = new Conditions(this, columns).of(query.whole);
+        Batch batch = new Batch();
+        long count = 0;
+        for (LeafReaderContext segment : leafContexts) {
+            if (count > limit) break;
+            count +=
+                    new Scan(condition, segment, 0, segment.reader().maxDoc(), pulse::beat).count(limit - count, batch);
+        }
+        return count;
     }
 
     void scan(Conjunction query, Collector collector) throws IOException {

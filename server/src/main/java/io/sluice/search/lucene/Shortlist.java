@@ -1,8 +1,9 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.aggregation.SegmentColumns;
 import io.sluice.search.best.Sieve;
+import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.lucene.Conjunction.Lead;
+import io.sluice.search.match.NumberRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,10 +2,14 @@ package io.sluice.search.serve;
 
 import io.sluice.id.ShardId;
 import io.sluice.load.LoadMeter;
+import io.sluice.search.count.Helpers;
 import io.sluice.search.lucene.OpenShard;
+import io.sluice.search.lucene.Pulse;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Charges a job's processor time to its shards. They share one collector, so it is divided by their numbers of documents. */
 final class Billing {
@@ -15,17 +19,44 @@ final class Billing {
 
     /** @param ids of the shards, in the same order */
     static <T> Lane.Work<T> of(Lane.Work<T> work, List<ShardId> ids, List<OpenShard> shards, LoadMeter load) {
+        // A helper may end after the job, when the views are closed.
+        long[] sizes = shards.stream().mapToLong(Billing::size).toArray();
+        long documents = Arrays.stream(sizes).sum();
+        LongConsumer billSince = startNanos -> {
+            double nanos = (double) (THREADS.getCurrentThreadCpuTime() - startNanos);
+            for (int i = 0; i < ids.size(); i++)
+                load.onSearched(ids.get(i), (long) (nanos * (double) sizes[i] / (double) documents));
+        };
         return pulse -> {
             long startNanos = THREADS.getCurrentThreadCpuTime();
             try {
-                return work.run(pulse);
+                return work.run(new WithBilledHelpers(pulse, billSince));
             } finally {
-                double nanos = (double) (THREADS.getCurrentThreadCpuTime() - startNanos);
-                long documents = shards.stream().mapToLong(Billing::size).sum();
-                for (int i = 0; i < ids.size(); i++)
-                    load.onSearched(ids.get(i), (long) (nanos * (double) size(shards.get(i)) / (double) documents));
+                billSince.accept(startNanos);
             }
         };
+    }
+
+    private record WithBilledHelpers(Pulse job, LongConsumer billSince) implements Pulse {
+        @Override
+        public void beat() {
+            job.beat();
+        }
+
+        @Override
+        public void hold(long bytes) {
+            job.hold(bytes);
+        }
+
+        @Override
+        public Helpers helpers() {
+            return step -> job.helpers().lend(() -> {
+                long startNanos = THREADS.getCurrentThreadCpuTime();
+                boolean more = step.getAsBoolean();
+                billSince.accept(startNanos);
+                return more;
+            });
+        }
     }
 
     private static long size(OpenShard shard) {

@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.load.QueueMeter;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.search.count.Helpers;
 import io.sluice.search.lucene.Pulse;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,6 +46,8 @@ public final class Lane implements AutoCloseable {
     private final Thread.Builder threadBuilder;
     private final Deque<Job<?>> queue = new ArrayDeque<>();
     private final Deque<Worker> idle = new ArrayDeque<>();
+    private volatile Helpers helpers = Helpers.NONE;
+    private int startedThreads;
     private int freeTurns;
     private int unstartedThreads;
     private boolean closed;
@@ -82,6 +85,16 @@ public final class Lane implements AutoCloseable {
 
     QueueMeter meter() {
         return meter;
+    }
+
+    /** Says whom its jobs may share their work with. */
+    void helpedBy(Helpers others) {
+        helpers = others;
+    }
+
+    /** How many jobs are under way. */
+    synchronized int running() {
+        return startedThreads - idle.size();
     }
 
     public synchronized int queued() {
@@ -122,6 +135,7 @@ public final class Lane implements AutoCloseable {
                 worker = new Worker();
                 worker.thread.start();
                 unstartedThreads--;
+                startedThreads++;
             } else {
                 worker = idle.pop();
             }
@@ -166,6 +180,7 @@ public final class Lane implements AutoCloseable {
             synchronized (Lane.this) {
                 if (!closed || !idle.remove(this)) return false;
                 unstartedThreads++;
+                startedThreads--;
                 return true;
             }
         }
@@ -178,7 +193,7 @@ public final class Lane implements AutoCloseable {
         private final Work<T> work;
         private final Runnable cleanup;
         private long startedNanos;
-        private boolean replaced;
+        private volatile boolean replaced;
 
         Job(Work<T> work, Runnable cleanup) {
             this.work = work;
@@ -216,11 +231,18 @@ public final class Lane implements AutoCloseable {
         }
 
         @Override
+        public Helpers helpers() {
+            return helpers;
+        }
+
+        @Override
         public void beat() {
             if (result.isDone()) throw new CancellationException();
             if (replaced || System.nanoTime() - startedNanos <= LONG_JOB_NANOS) return;
-            replaced = true;
             synchronized (Lane.this) {
+                // Its helpers beat too.
+                if (replaced) return;
+                replaced = true;
                 freeTurns++;
             }
             dispatch();

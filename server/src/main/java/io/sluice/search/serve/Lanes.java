@@ -14,6 +14,9 @@ public record Lanes(Lane cheap, Lane costly, LoadMeter load) implements AutoClos
         int costlyThreads = Math.max(1, processors * 3 / 4);
         Lane cheap = new Lane("cheap", threads, Math.max(1, threads / 2), 64 * threads, Duration.ofMillis(25), budget);
         Lane costly = new Lane("costly", costlyThreads, 0, 4 * costlyThreads, Duration.ofMillis(100), budget);
+        IdleCores idle = new IdleCores(cheap, costly, costlyThreads);
+        cheap.helpedBy(idle);
+        costly.helpedBy(idle);
         return new Lanes(cheap, costly, new LoadMeter(processors, cheap.meter(), costly.meter(), System::nanoTime));
     }
 

@@ -1,0 +1,103 @@
+package io.sluice.search.aggregation;
+
+import io.sluice.search.column.Batch;
+import io.sluice.search.column.PackedTerms;
+import java.util.Arrays;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.util.LongHeap;
+
+/** A count for each term id: in a hash table while few have been counted, and then in an array. */
+final class IdCounts {
+    /** Clearing and reading so many slots of an array costs about as much as one step in the table. */
+    private static final int SLOTS_PER_HASHING = 16;
+
+    private static final int BYTES_PER_HASHED = 24;
+
+    @FunctionalInterface
+    interface Visitor {
+        void accept(int id, int count);
+    }
+
+    private final Workspace workspace;
+    private IntIntHashMap few = new IntIntHashMap();
+    private int[] all = {};
+    private int highestId;
+    private long hashings;
+
+    /** No count can be further from zero. */
+    private long documents;
+
+    IdCounts(Workspace workspace) {
+        this.workspace = workspace;
+    }
+
+    long documents() {
+        return documents;
+    }
+
+    void count(PackedTerms column, Batch batch) {
+        documents += batch.size;
+        if (usesArray(column.highestId(), batch.size)) column.count(batch, all);
+        else column.forEachId(batch, id -> hash(id, 1));
+    }
+
+    void add(IdCounts other, int sign) {
+        documents += other.documents;
+        if (!usesArray(other.highestId, other.all.length + other.few.size())) {
+            other.forEach((id, count) -> hash(id, sign * count));
+        } else if (other.all.length == 0) {
+            other.forEach((id, count) -> all[id] += sign * count);
+        } else {
+            int[] mine = all;
+            int[] theirs = other.all;
+            for (int id = 0; id < theirs.length; id++) mine[id] += sign * theirs[id];
+        }
+    }
+
+    private void hash(int id, int count) {
+        int before = few.size();
+        few.addTo(id, count);
+        if (few.size() > before) workspace.charge(BYTES_PER_HASHED);
+    }
+
+    private boolean usesArray(int highest, int steps) {
+        highestId = Math.max(highestId, highest);
+        hashings += steps;
+        if (all.length == 0 && hashings <= highestId / SLOTS_PER_HASHING) return false;
+        if (all.length <= highestId) {
+            workspace.charge(Integer.BYTES * (highestId + 1L - all.length) - (long) BYTES_PER_HASHED * few.size());
+            all = Arrays.copyOf(all, highestId + 1);
+            for (IntIntHashMap.IntIntCursor entry : few) all[entry.key] += entry.value;
+            few = new IntIntHashMap();
+        }
+        return true;
+    }
+
+    /** Returns the count, and makes it zero. */
+    int take(int id) {
+        if (id >= all.length) return few.remove(id);
+        int count = all[id];
+        all[id] = 0;
+        return count;
+    }
+
+    /** Passes each count that is not zero. */
+    void forEach(Visitor visitor) {
+        for (IntIntHashMap.IntIntCursor entry : few) {
+            if (entry.value != 0) visitor.accept(entry.key, entry.value);
+        }
+        for (int id = 0; id < all.length; id++) {
+            if (all[id] != 0) visitor.accept(id, all[id]);
+        }
+    }
+
+    /** The least of the so many greatest counts, or less. */
+    long leastOfTop(int size) {
+        if (size >= all.length + few.size()) return Long.MIN_VALUE;
+        LongHeap top = new LongHeap(size, 0);
+        forEach((_, count) -> {
+            if (count > top.top()) top.updateTop(count);
+        });
+        return top.top();
+    }
+}

@@ -1,0 +1,72 @@
+package io.sluice.search.column;
+
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Some matches of one segment, in order, so that each step can take them in one tight loop. A thread reuses one batch. */
+public final class Batch {
+    /** Enough to repay starting each loop. */
+    private static final int FULL = 2_048;
+
+    private static final int UNROLLED = 8;
+
+    public int[] docs = new int[64];
+    public int size;
+    private long[] codes = {};
+    private double[] numbers = {};
+    private @Nullable Batch part;
+
+    public boolean isFull() {
+        return size >= FULL;
+    }
+
+    public void add(int doc) {
+        if (size == docs.length) docs = ArrayUtil.growExact(docs, 4 * size);
+        docs[size++] = doc;
+    }
+
+    /** Adds the documents of a window that begins at {@code first}. */
+    public void add(FixedBitSet window, int first) {
+        int needed = size + window.cardinality() + UNROLLED;
+        if (needed > docs.length) docs = ArrayUtil.growExact(docs, 2 * needed);
+        int[] out = docs;
+        long[] words = window.getBits();
+        int end = size;
+        for (int i = 0; i < words.length; i++) {
+            long word = words[i];
+            int base = first + i * Long.SIZE;
+            int at = end;
+            end += Long.bitCount(word);
+            // Writing past the word's last document is cheaper than a loop whose end the processor cannot predict.
+            for (; at < end; at += UNROLLED) {
+                for (int k = 0; k < UNROLLED; k++) {
+                    out[at + k] = base + Long.numberOfTrailingZeros(word);
+                    word &= word - 1;
+                }
+            }
+        }
+        size = end;
+    }
+
+    /** A copy to narrow down, which the next call overwrites. */
+    public Batch copy() {
+        if (part == null) part = new Batch();
+        if (part.docs.length < size) part.docs = new int[docs.length];
+        System.arraycopy(docs, 0, part.docs, 0, size);
+        part.size = size;
+        return part;
+    }
+
+    /** Room for a code for each document, which the next reader overwrites. */
+    long[] codes() {
+        if (codes.length < size) codes = new long[docs.length];
+        return codes;
+    }
+
+    /** Likewise for a number. */
+    public double[] numbers() {
+        if (numbers.length < size) numbers = new double[docs.length];
+        return numbers;
+    }
+}

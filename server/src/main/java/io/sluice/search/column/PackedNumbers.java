@@ -1,0 +1,120 @@
+package io.sluice.search.column;
+
+import io.sluice.index.amendment.AmendedValues;
+import io.sluice.index.reader.LiveSegment;
+import io.sluice.mapping.field.MappedField;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.jspecify.annotations.Nullable;
+
+/** A field of numbers in one segment at one position, where no document has more than one. Immutable. */
+public final class PackedNumbers {
+    private final Packed codes;
+    private final NumberCoding coding;
+    private final boolean everyDocHasOne;
+    private final AmendedValues amended;
+
+    /** That of the latest amendment that it reflects. */
+    final long seqNo;
+
+    private PackedNumbers(
+            Packed codes, NumberCoding coding, boolean everyDocHasOne, LiveSegment segment, String field) {
+        this.codes = codes;
+        this.coding = coding;
+        this.everyDocHasOne = everyDocHasOne;
+        this.amended = segment.position().values(field);
+        this.seqNo = seqNoOf(segment);
+    }
+
+    static long seqNoOf(LiveSegment segment) {
+        return segment.position().amendments().lastSeqNo();
+    }
+
+    /** Null if the field does not fit. */
+    static @Nullable PackedNumbers of(LiveSegment segment, String field, long maxBytes) throws IOException {
+        if (DocValues.unwrapSingleton(DocValues.getSortedNumeric(segment, field)) == null) return null;
+        NumberCoding coding = NumberCoding.of(() -> values(segment, field));
+        if (coding == null || Packed.bytesFor(segment.maxDoc(), coding.highest()) > maxBytes) return null;
+        Packed codes = Packed.zeros(segment.maxDoc(), coding.highest());
+        NumericDocValues values = values(segment, field);
+        int count = 0;
+        for (; values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; count++)
+            codes.set(values.docID(), coding.code(values.longValue()));
+        return new PackedNumbers(codes, coding, count == segment.maxDoc(), segment, field);
+    }
+
+    private static NumericDocValues values(LiveSegment segment, String field) throws IOException {
+        return DocValues.unwrapSingleton(DocValues.getSortedNumeric(segment, field));
+    }
+
+    /** The same at another position of the segment. Null if a value there has no code. */
+    @Nullable
+    PackedNumbers at(LiveSegment segment, String field) throws IOException {
+        IntStream.Builder differing = IntStream.builder();
+        segment.position().values(field).forEachDifference(amended, differing);
+        int[] docs = differing.build().toArray();
+        if (docs.length == 0) return new PackedNumbers(codes, coding, everyDocHasOne, segment, field);
+        Packed changed = codes.copyToChange(docs);
+        NumberCoding wider = coding;
+        NumericDocValues values = values(segment, field);
+        for (int doc : docs) {
+            wider = values.advanceExact(doc) ? wider.reaching(values.longValue(), codes.mask) : null;
+            if (wider == null) return null;
+            changed.set(doc, wider.code(values.longValue()));
+        }
+        return new PackedNumbers(changed, wider, everyDocHasOne, segment, field);
+    }
+
+    long bytes() {
+        return codes.bytes() + (long) Long.BYTES * amended.count();
+    }
+
+    /** Puts the batch's values into {@link Batch#numbers}, in no order, and returns how many there are. */
+    public int read(Batch batch, MappedField field) {
+        long[] found = batch.codes();
+        codes.gather(batch.docs, batch.size, found);
+        int count = batch.size;
+        if (!everyDocHasOne) {
+            count = 0;
+            for (int i = 0; i < batch.size; i++) {
+                long code = found[i];
+                found[count] = code;
+                count += (int) ((code | -code) >>> 63);
+            }
+        }
+        coding.decode(found, count, field, batch.numbers());
+        return count;
+    }
+
+    /** The documents whose doc value is in a range, both ends included. */
+    public Within within(long least, long most) {
+        long below = coding.codesBelow(least, false);
+        long through = coding.codesBelow(most, true);
+        return new Within(codes, below + 1, Long.compareUnsigned(through, below) > 0 ? through - below : 0);
+    }
+
+    /** Some documents, deleted ones included. */
+    public static final class Within {
+        private final Packed codes;
+        private final long first;
+        private final long count;
+
+        private Within(Packed codes, long first, long count) {
+            this.codes = codes;
+            this.first = first;
+            this.count = count;
+        }
+
+        public boolean has(int doc) {
+            return Long.compareUnsigned(codes.get(doc) - first, count) < 0;
+        }
+
+        /** Keeps those of the ascending documents, and returns how many they are. */
+        public int keep(int[] docs, int size) {
+            return count == 0 ? 0 : codes.keep(docs, size, first, count - 1);
+        }
+    }
+}

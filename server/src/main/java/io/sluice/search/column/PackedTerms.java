@@ -1,0 +1,106 @@
+package io.sluice.search.column;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.jspecify.annotations.Nullable;
+
+/** A field of keywords in one segment, as their {@link TermIds}. Keywords are never amended. Immutable. */
+public final class PackedTerms {
+    private static final int TERMS_PER_SIZE_CHECK = 1_024;
+
+    /** A document without a term has one {@link TermIds#NONE}. */
+    private final Packed ids;
+
+    /** Where each document's ids start, and the last one's end. Null if each has one. */
+    private final @Nullable Packed starts;
+
+    private final int highestId;
+
+    private PackedTerms(Packed ids, @Nullable Packed starts, int highestId) {
+        this.ids = ids;
+        this.starts = starts;
+        this.highestId = highestId;
+    }
+
+    /** Null if the column or the dictionary would pass the limit. */
+    static @Nullable PackedTerms of(LeafReader segment, String field, TermIds dictionary, long maxBytes)
+            throws IOException {
+        SortedSetDocValues values = DocValues.getSortedSet(segment, field);
+        int[] byOrdinal = number(values, dictionary, maxBytes);
+        if (byOrdinal == null) return null;
+        int highest = Arrays.stream(byOrdinal).max().orElse(TermIds.NONE);
+        int maxDoc = segment.maxDoc();
+        long size = DocValues.unwrapSingleton(values) != null
+                ? maxDoc
+                : size(DocValues.getSortedSet(segment, field), maxDoc);
+        long bytes = Packed.bytesFor(size, highest) + (size == maxDoc ? 0 : Packed.bytesFor(maxDoc, size));
+        if (size >= Integer.MAX_VALUE || bytes > maxBytes) return null;
+        Packed ids = Packed.zeros((int) size, highest);
+        Packed starts = size == maxDoc ? null : Packed.zeros(maxDoc + 1, size);
+        for (int doc = 0, next = 0; doc < maxDoc; doc++) {
+            if (!values.advanceExact(doc)) next++;
+            else
+                for (int left = values.docValueCount(); left > 0; left--)
+                    ids.set(next++, byOrdinal[(int) values.nextOrd()]);
+            if (starts != null) starts.set(doc + 1, next);
+        }
+        return new PackedTerms(ids, starts, highest);
+    }
+
+    private static int @Nullable [] number(SortedSetDocValues values, TermIds dictionary, long maxBytes)
+            throws IOException {
+        int[] byOrdinal = new int[Math.toIntExact(values.getValueCount())];
+        TermsEnum terms = values.termsEnum();
+        for (int ordinal = 0; ordinal < byOrdinal.length; ordinal++) {
+            if (ordinal % TERMS_PER_SIZE_CHECK == 0 && dictionary.bytes() > maxBytes) return null;
+            byOrdinal[ordinal] = dictionary.add(terms.next());
+        }
+        return byOrdinal;
+    }
+
+    private static long size(SortedSetDocValues values, int maxDoc) throws IOException {
+        long size = maxDoc;
+        while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) size += values.docValueCount() - 1;
+        return size;
+    }
+
+    long bytes() {
+        return ids.bytes() + (starts == null ? 0 : starts.bytes());
+    }
+
+    public int highestId() {
+        return highestId;
+    }
+
+    /** Adds one to the count of each id of each document. */
+    public void count(Batch batch, int[] counts) {
+        if (starts == null) {
+            ids.count(batch.docs, batch.size, counts);
+            return;
+        }
+        long[] firsts = batch.codes();
+        starts.gather(batch.docs, batch.size, firsts);
+        for (int i = 0; i < batch.size; i++) {
+            int end = (int) starts.get(batch.docs[i] + 1);
+            for (int at = (int) firsts[i]; at < end; at++) counts[(int) ids.get(at)]++;
+        }
+    }
+
+    /** For fewer documents than would repay an array of counts. */
+    public void forEachId(Batch batch, IntConsumer action) {
+        long[] found = batch.codes();
+        (starts == null ? ids : starts).gather(batch.docs, batch.size, found);
+        for (int i = 0; i < batch.size; i++) {
+            if (starts == null) action.accept((int) found[i]);
+            else
+                for (int at = (int) found[i]; at < starts.get(batch.docs[i] + 1); at++)
+                    action.accept((int) ids.get(at));
+        }
+    }
+}

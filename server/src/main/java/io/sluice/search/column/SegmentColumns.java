@@ -1,0 +1,128 @@
+package io.sluice.search.column;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import io.sluice.index.reader.LiveSegment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of much-read fields, packed for each segment. A field is packed once searches have read as many values from the
+ * file as the packing will, so a cache that is too small can only multiply the work by a constant. Any thread may call it.
+ */
+public final class SegmentColumns {
+    private static final int BYTES_PER_ENTRY = 400;
+
+    /** No one column or dictionary may push out most others. */
+    private static final int LEAST_COLUMNS = 4;
+
+    private static final int LEAST_BYTES_PER_TERM = 24;
+
+    /** A column is taken back to an older view only for a search that reads one value in so many of it at once. */
+    private static final int DOCS_PER_READ_TO_GO_BACK = 4_096;
+
+    /** @param dictionary null for numbers */
+    private record Key(
+            IndexReader.CacheKey segment,
+            String field,
+            @Nullable Object dictionary) {}
+
+    private record FieldKey(String index, String field) {}
+
+    private record Entry(AtomicLong readFromFile, @Nullable Object values, long bytes) {
+        static Entry of(@Nullable Object values, long bytes) {
+            return new Entry(new AtomicLong(), values, bytes);
+        }
+    }
+
+    /** A column with the dictionary that its ids are from. */
+    public record Terms(PackedTerms column, TermIds dictionary) {}
+
+    private final Cache<Record, Entry> cache;
+    private final long maxColumnBytes;
+    private final boolean hasNumbers;
+
+    public SegmentColumns(long maxBytes) {
+        this(
+                Caffeine.newBuilder()
+                        .executor(Runnable::run)
+                        .scheduler(Scheduler.systemScheduler())
+                        .expireAfterAccess(Duration.ofMinutes(2))
+                        .maximumWeight(maxBytes)
+                        .weigher((Record _, Entry entry) -> (int) (BYTES_PER_ENTRY + entry.bytes()))
+                        .build(),
+                Math.min(maxBytes / LEAST_COLUMNS, 1 << 30),
+                true);
+    }
+
+    private SegmentColumns(Cache<Record, Entry> cache, long maxColumnBytes, boolean hasNumbers) {
+        this.cache = cache;
+        this.maxColumnBytes = maxColumnBytes;
+        this.hasNumbers = hasNumbers;
+    }
+
+    /** For a reader whose numbers are those of no checkpoint. */
+    public SegmentColumns withoutNumbers() {
+        return new SegmentColumns(cache, maxColumnBytes, false);
+    }
+
+    /** The field as this view has it, or null if the caller must read its {@code wanted} values from the file. */
+    public @Nullable PackedNumbers numbers(LeafReader leaf, String field, int wanted) throws IOException {
+        if (!hasNumbers) return null;
+        LiveSegment segment = LiveSegment.of(leaf);
+        Key key = new Key(segment.coreKey().getKey(), field, null);
+        Entry entry = cache.get(key, _ -> Entry.of(null, 0));
+        if (!(entry.values() instanceof PackedNumbers known)) {
+            PackedNumbers made =
+                    isDue(entry, segment, wanted) ? PackedNumbers.of(segment, field, maxColumnBytes) : null;
+            if (made != null) cache.put(key, Entry.of(made, made.bytes()));
+            return made;
+        }
+        long seqNo = PackedNumbers.seqNoOf(segment);
+        if (seqNo == known.seqNo) return known;
+        if (seqNo < known.seqNo)
+            return wanted >= segment.maxDoc() / DOCS_PER_READ_TO_GO_BACK ? known.at(segment, field) : null;
+        PackedNumbers later = known.at(segment, field);
+        cache.asMap().replace(key, entry, Entry.of(later, later == null ? 0 : later.bytes()));
+        return later;
+    }
+
+    /** Likewise for keywords. */
+    public @Nullable Terms terms(String index, LeafReader leaf, String field, int wanted) throws IOException {
+        FieldKey fieldKey = new FieldKey(index, field);
+        Entry shared = cache.get(fieldKey, _ -> weighed(new TermIds()));
+        if (!(shared.values() instanceof TermIds dictionary)) return null;
+        Key key = new Key(LiveSegment.of(leaf).coreKey().getKey(), field, dictionary.identity);
+        Entry entry = cache.get(key, _ -> Entry.of(null, 0));
+        if (entry.values() instanceof PackedTerms known) return new Terms(known, dictionary);
+        if (!isDue(entry, leaf, wanted)
+                || DocValues.getSortedSet(leaf, field).getValueCount() > maxColumnBytes / LEAST_BYTES_PER_TERM)
+            return null;
+        PackedTerms made = PackedTerms.of(leaf, field, dictionary, maxColumnBytes);
+        // A full one may hold mostly terms that are long gone, so it starts again. Its columns are then never found.
+        cache.asMap().computeIfPresent(fieldKey, (_, now) -> {
+            if (!dictionary.equals(now.values())) return now;
+            return dictionary.bytes() > maxColumnBytes ? null : weighed(dictionary);
+        });
+        if (made == null) return null;
+        cache.put(key, Entry.of(made, made.bytes()));
+        return new Terms(made, dictionary);
+    }
+
+    private static Entry weighed(TermIds dictionary) {
+        return Entry.of(dictionary, dictionary.bytes());
+    }
+
+    /** True only for the search that passes the mark, so a field that does not fit is tried once. */
+    private static boolean isDue(Entry entry, LeafReader segment, int wanted) {
+        int mark = Thresholds.size(segment.maxDoc(), 1);
+        long before = entry.readFromFile().getAndAdd(wanted);
+        return before < mark && before + wanted >= mark;
+    }
+}

@@ -1,0 +1,102 @@
+package io.sluice.search.count;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import io.sluice.index.reader.ChangeLog;
+import io.sluice.index.reader.LiveSegment;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.RamUsageEstimator;
+import org.jspecify.annotations.Nullable;
+
+/** What searches have counted in large segments, and what has changed in those since. Any thread may call it. */
+public final class KeptCounts {
+    private static final int LOGS_SHARE = 4;
+
+    /** A log then holds more changes than are worth correcting for in all but the broadest searches. */
+    private static final int DOCS_PER_LOG_BYTE = 2;
+
+    private static final int LEAST_LOG_BYTES = 16 << 10;
+    private static final int MOST_LOG_BYTES = 4 << 20;
+
+    /** A parsed request takes about this many times its text. */
+    private static final int MEMORY_PER_CHAR = 26;
+
+    /**
+     * All that decides the counts, but for the documents.
+     *
+     * @param shard the copy, with its mapping and alias
+     * @param meanings of the query and of each filter in the aggregations
+     */
+    record Question(Object shard, Query query, String aggregations, boolean global, Map<Query, Query> meanings) {
+        long bytes() {
+            long bytes = 512L + (long) MEMORY_PER_CHAR * aggregations.length();
+            for (Map.Entry<Query, Query> meaning : meanings.entrySet())
+                bytes +=
+                        2 * (RamUsageEstimator.sizeOf(meaning.getKey()) + RamUsageEstimator.sizeOf(meaning.getValue()));
+            return bytes;
+        }
+    }
+
+    /** It leaves out the segments, so that a popular search keeps its place in the cache through merges. */
+    record Key(Question question, int tier) {}
+
+    private record LogKey(IndexReader.CacheKey segment, int bytes) {}
+
+    private final Cache<Key, KeptCount> counts;
+    private final Cache<LogKey, ChangeLog> logs;
+
+    final LongAdder corrected = new LongAdder();
+    final LongAdder counted = new LongAdder();
+
+    public KeptCounts(long maxBytes) {
+        this.counts = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .scheduler(Scheduler.systemScheduler())
+                .expireAfterAccess(Duration.ofMinutes(20))
+                .maximumWeight(maxBytes - maxBytes / LOGS_SHARE)
+                .weigher((Key _, KeptCount kept) -> (int) Math.min(Integer.MAX_VALUE, kept.bytes()))
+                .build();
+        // A log holds its latest position, and an idle one would keep what the shard has since replaced.
+        this.logs = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .scheduler(Scheduler.systemScheduler())
+                .expireAfterAccess(Duration.ofMinutes(2))
+                .maximumWeight(maxBytes / LOGS_SHARE)
+                .weigher((LogKey key, ChangeLog _) -> key.bytes())
+                .build();
+    }
+
+    /** How many times a tier of segments was answered by correcting a kept count. */
+    public long corrected() {
+        return corrected.sum();
+    }
+
+    /** And how many times one that could have been was counted afresh. */
+    public long counted() {
+        return counted.sum();
+    }
+
+    @Nullable
+    KeptCount get(Key key) {
+        return counts.getIfPresent(key);
+    }
+
+    /** Call it again when it has grown. */
+    void put(Key key, KeptCount count) {
+        counts.put(key, count);
+    }
+
+    void drop(Key key, KeptCount count) {
+        counts.asMap().remove(key, count);
+    }
+
+    ChangeLog logOf(LiveSegment segment) {
+        int bytes = Math.clamp(segment.maxDoc() / DOCS_PER_LOG_BYTE, LEAST_LOG_BYTES, MOST_LOG_BYTES);
+        return logs.get(new LogKey(segment.coreKey().getKey(), bytes), _ -> new ChangeLog(segment.position(), bytes));
+    }
+}

@@ -1,0 +1,156 @@
+package io.sluice.search.count;
+
+import io.sluice.index.reader.ChangeLog.Changes;
+import io.sluice.index.reader.ChangeLog.Mark;
+import io.sluice.index.reader.LiveSegment;
+import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.aggregation.Bucket;
+import io.sluice.search.aggregation.Workspace;
+import io.sluice.search.column.Batch;
+import io.sluice.search.column.Thresholds;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search of a shard's segments of about one size. They share one kept count, since a count for each would take that many times
+ * the memory and the adding. A merge then costs a new count of its tier, and merges are rare where that is costly.
+ */
+final class Tier {
+    /** A chore is short, so that a helper is soon free again. */
+    private static final int DOCS_PER_CHORE = 1 << 21;
+
+    // Work is measured in matches counted.
+    private static final int DOCS_SCANNED_PER_MATCH = 128;
+    private static final int MATCHES_PER_CORRECTED_DOC = 64;
+    private static final int MATCHES_PER_CORRECTED_SEGMENT = 2_000;
+
+    final List<LeafReaderContext> segments = new ArrayList<>();
+    private final ShardCount shard;
+    private final KeptCounts.Key key;
+    private final KeptCounts kept;
+    private final Aggregations aggregations;
+    private final Workspace workspace;
+
+    /** One for each thread that has been counting at once. */
+    private final Deque<Bucket> partial = new ConcurrentLinkedDeque<>();
+
+    private boolean corrected;
+
+    Tier(ShardCount shard, KeptCounts.Key key, KeptCounts kept, Aggregations aggregations, Workspace workspace) {
+        this.shard = shard;
+        this.key = key;
+        this.kept = kept;
+        this.aggregations = aggregations;
+        this.workspace = workspace;
+    }
+
+    /** Adds the kept count to the search's bucket, if there is one and it can be brought up to date. */
+    void addKept(Bucket root, Batch batch) throws IOException {
+        KeptCount count = kept.get(key);
+        if (count == null) return;
+        synchronized (count) {
+            if (count.spoiled || !correct(count, batch)) return;
+            synchronized (root) {
+                root.add(count.bucket, 1);
+            }
+            kept.put(key, count);
+        }
+        corrected = true;
+        kept.corrected.increment();
+    }
+
+    private boolean correct(KeptCount count, Batch batch) throws IOException {
+        Map<LeafReaderContext, Changes> changed = changesSince(count);
+        if (changed == null) return false;
+        if (changed.isEmpty()) return true;
+        Bucket were = aggregations.newBucket(workspace);
+        Bucket are = aggregations.newBucket(workspace);
+        for (Map.Entry<LeafReaderContext, Changes> segment : changed.entrySet())
+            shard.countChanges(segment.getKey(), segment.getValue(), were, are, batch);
+        count.spoiled = true;
+        try {
+            count.spoiled = !(count.bucket.add(are, 1) && count.bucket.add(were, -1));
+        } finally {
+            if (count.spoiled) kept.drop(key, count);
+        }
+        count.marks.putAll(marks());
+        return !count.spoiled;
+    }
+
+    /** Null if it is of other segments, or counting afresh is less work. */
+    private @Nullable Map<LeafReaderContext, Changes> changesSince(KeptCount count) {
+        if (count.marks.size() != segments.size()) return null;
+        long affordable = work(count.bucket) / MATCHES_PER_CORRECTED_DOC + Thresholds.size(0, 1_000);
+        Map<LeafReaderContext, Changes> changed = new HashMap<>();
+        for (LeafReaderContext segment : segments) {
+            LiveSegment view = LiveSegment.of(segment.reader());
+            Mark mark = count.marks.get(view.coreKey().getKey());
+            if (mark == null) return null;
+            if (mark.equals(Mark.of(view.position()))) continue;
+            Changes changes = kept.logOf(view).since(mark, view, affordable);
+            if (changes == null) return null;
+            affordable -= changes.gone().length;
+            changed.put(segment, changes);
+        }
+        return changed;
+    }
+
+    private long work(Bucket counted) {
+        long docs = 0;
+        for (LeafReaderContext segment : segments) docs += segment.reader().maxDoc();
+        return counted.count() + docs / DOCS_SCANNED_PER_MATCH;
+    }
+
+    private Map<IndexReader.CacheKey, Mark> marks() {
+        Map<IndexReader.CacheKey, Mark> marks = new HashMap<>();
+        for (LeafReaderContext segment : segments) {
+            LiveSegment view = LiveSegment.of(segment.reader());
+            marks.put(view.coreKey().getKey(), kept.logOf(view).note(view.position()));
+        }
+        return marks;
+    }
+
+    /** What it takes to count afresh, if that is needed. */
+    void addChores(List<Crew.Chore> chores) {
+        if (corrected) return;
+        int step = Thresholds.size(DOCS_PER_CHORE, 4 * Long.SIZE);
+        for (LeafReaderContext segment : segments) {
+            int maxDoc = segment.reader().maxDoc();
+            for (long start = 0; start < maxDoc; start += step) {
+                int from = (int) start;
+                int to = (int) Math.min(maxDoc, start + step);
+                chores.add(batch -> count(segment, from, to, batch));
+            }
+        }
+    }
+
+    private void count(LeafReaderContext segment, int from, int to, Batch batch) throws IOException {
+        Bucket bucket = partial.poll();
+        if (bucket == null) bucket = aggregations.newBucket(workspace);
+        shard.count(segment, from, to, bucket, batch);
+        partial.push(bucket);
+    }
+
+    /** Adds what the chores counted to the search's bucket, and keeps it if correcting it will be less work. */
+    void finish(Bucket root) {
+        if (corrected) return;
+        Bucket whole = partial.pop();
+        for (Bucket part : partial) whole.add(part, 1);
+        root.add(whole, 1);
+        long worthwhile = (long) Thresholds.size(MATCHES_PER_CORRECTED_SEGMENT, 0) * segments.size();
+        if (work(whole) < worthwhile || !segments.stream().allMatch(shard::lasts)) return;
+        kept.counted.increment();
+        Workspace own = workspace.forKeeping();
+        Bucket copy = aggregations.newBucket(own);
+        copy.add(whole, 1);
+        kept.put(key, new KeptCount(copy, own, marks(), key.question().bytes()));
+    }
+}

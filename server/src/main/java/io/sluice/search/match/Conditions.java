@@ -1,0 +1,122 @@
+package io.sluice.search.match;
+
+import io.sluice.search.column.SegmentColumns;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+
+/** Makes the conditions of one search of one shard, and remembers what they were made from. One thread makes them. */
+public final class Conditions {
+    private final IndexSearcher searcher;
+    private final SegmentColumns columns;
+    private final Map<Query, Query> rewritten;
+    private final List<Weight> weights = new ArrayList<>();
+
+    public Conditions(IndexSearcher searcher, SegmentColumns columns) {
+        this(searcher, columns, new HashMap<>(4));
+    }
+
+    private Conditions(IndexSearcher searcher, SegmentColumns columns, Map<Query, Query> rewritten) {
+        this.searcher = searcher;
+        this.columns = columns;
+        this.rewritten = rewritten;
+    }
+
+    /** For another thread. */
+    public Conditions copy() {
+        return new Conditions(searcher, columns, new HashMap<>(rewritten));
+    }
+
+    /** The same queries, as this shard rewrote them, for a reader that no cache may learn from. */
+    public Conditions on(LeafReader segment) {
+        IndexSearcher alone = new IndexSearcher(segment);
+        alone.setQueryCache(null);
+        return new Conditions(alone, columns.withoutNumbers(), new HashMap<>(rewritten));
+    }
+
+    public IndexSearcher searcher() {
+        return searcher;
+    }
+
+    public SegmentColumns columns() {
+        return columns;
+    }
+
+    /** Each query so far, with what it means in this shard: a fuzzy word, for one, stands for the nearest that the shard has. */
+    public Map<Query, Query> meanings() {
+        return Map.copyOf(rewritten);
+    }
+
+    /** Whether, given those meanings, only a document's own values decide if it matches. A least score fails this. */
+    public boolean dependOnlyOnTheDocument(LeafReaderContext segment) {
+        for (Weight weight : weights) {
+            if (!weight.isCacheable(segment)) return false;
+        }
+        return true;
+    }
+
+    public Condition of(Query query) throws IOException {
+        Query meaning = rewritten.get(query);
+        if (meaning == null) {
+            meaning = searcher.rewrite(query);
+            rewritten.put(query, meaning);
+        }
+        return compile(meaning);
+    }
+
+    private Condition compile(Query query) throws IOException {
+        return switch (query) {
+            case ConstantScoreQuery constant -> compile(constant.getQuery());
+            case BoostQuery boosted -> compile(boosted.getQuery());
+            case DisjunctionMaxQuery best -> any(best.getDisjuncts());
+            case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
+            default -> {
+                Weight weight = searcher.createWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1);
+                NumberRange range = NumberRange.of(query);
+                if (range != null) yield new Condition.InRange(range, weight, columns);
+                weights.add(weight);
+                yield new Condition.Other(weight);
+            }
+        };
+    }
+
+    private Condition any(Collection<Query> queries) throws IOException {
+        List<Condition> members = new ArrayList<>();
+        for (Query query : queries) members.add(compile(query));
+        return members.size() == 1 ? members.getFirst() : new Condition.Any(members);
+    }
+
+    private Condition all(BooleanQuery bool) throws IOException {
+        List<Condition> required = new ArrayList<>();
+        List<Condition> excluded = new ArrayList<>();
+        for (Occur occur : List.of(Occur.FILTER, Occur.MUST)) {
+            for (Query query : bool.getClauses(occur)) {
+                Condition clause = compile(query);
+                if (clause instanceof Condition.All inner) {
+                    required.addAll(inner.required());
+                    excluded.addAll(inner.excluded());
+                } else {
+                    required.add(clause);
+                }
+            }
+        }
+        if (required.isEmpty() || bool.getMinimumNumberShouldMatch() == 1)
+            required.add(any(bool.getClauses(Occur.SHOULD)));
+        for (Query query : bool.getClauses(Occur.MUST_NOT)) excluded.add(compile(query));
+        return new Condition.All(required, excluded);
+    }
+}

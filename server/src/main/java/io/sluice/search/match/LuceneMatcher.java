@@ -1,0 +1,96 @@
+package io.sluice.search.match;
+
+import java.io.IOException;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.TwoPhaseIterator;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A term, or any query that is left to Lucene. It opens nothing until it is asked. */
+final class LuceneMatcher extends Matcher {
+    private final Weight weight;
+    private final LeafReaderContext segment;
+    private long candidates = Long.MAX_VALUE;
+    private boolean supplied;
+    private @Nullable ScorerSupplier supplier;
+    private long cost = -1;
+    private @Nullable DocIdSetIterator docs;
+    private @Nullable TwoPhaseIterator confirmation;
+
+    // Lucene may confirm a document only once.
+    private int lastChecked = -1;
+    private boolean lastConfirmed;
+
+    LuceneMatcher(Weight weight, LeafReaderContext segment) {
+        this.weight = weight;
+        this.segment = segment;
+    }
+
+    private @Nullable ScorerSupplier supplier() throws IOException {
+        if (!supplied) supplier = weight.scorerSupplier(segment);
+        supplied = true;
+        return supplier;
+    }
+
+    private DocIdSetIterator docs() throws IOException {
+        return docs != null ? docs : open();
+    }
+
+    private DocIdSetIterator open() throws IOException {
+        ScorerSupplier found = supplier();
+        Scorer scorer = found == null ? null : found.get(candidates);
+        confirmation = scorer == null ? null : scorer.twoPhaseIterator();
+        if (scorer == null) docs = DocIdSetIterator.empty();
+        else docs = confirmation == null ? scorer.iterator() : confirmation.approximation();
+        return docs;
+    }
+
+    @Override
+    long cost() throws IOException {
+        if (cost < 0 && docs != null) cost = docs.cost();
+        if (cost < 0) {
+            ScorerSupplier found = supplier();
+            cost = found == null ? 0 : found.cost();
+        }
+        return cost;
+    }
+
+    @Override
+    void expect(long candidates) {
+        this.candidates = candidates;
+    }
+
+    @Override
+    boolean checksOneByOne() throws IOException {
+        docs();
+        return confirmation != null;
+    }
+
+    @Override
+    public boolean matches(int doc) throws IOException {
+        DocIdSetIterator each = docs();
+        if ((each.docID() < doc ? each.advance(doc) : each.docID()) != doc) return false;
+        if (confirmation == null) return true;
+        if (doc != lastChecked) lastConfirmed = confirmation.matches();
+        lastChecked = doc;
+        return lastConfirmed;
+    }
+
+    @Override
+    int addTo(FixedBitSet window, int from, int to) throws IOException {
+        DocIdSetIterator each = docs();
+        if (each.docID() < from) each.advance(from);
+        if (confirmation != null) {
+            for (int doc = each.docID(); doc < to; doc = each.nextDoc()) {
+                if (confirmation.matches()) window.set(doc - from);
+            }
+        } else if (each.docID() < to) {
+            each.intoBitSet(to, window, from);
+        }
+        return each.docID();
+    }
+}

@@ -1,0 +1,111 @@
+package io.sluice.search.match;
+
+import io.sluice.search.column.Batch;
+import io.sluice.search.column.Thresholds;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes once through the live matches in a part of one segment. Terms are combined as bits, in a window that fits the processor's
+ * cache. The documents that are left are then listed, and ranges of numbers are checked on that list.
+ */
+public final class Scan {
+    private static final int WINDOW_DOCS = 1 << 15;
+
+    /** A range is read from the index if all else leaves over half the documents, and it leaves under one in so many. */
+    private static final int DOCS_PER_MATCH_OF_A_LEADING_RANGE = 8;
+
+    private final Matcher listed;
+    private final List<Matcher> checked = new ArrayList<>();
+    private final @Nullable Bits live;
+    private final FixedBitSet window;
+    private final Runnable pulse;
+    private final int end;
+    private int next;
+
+    /** @param pulse throws if the search is to stop */
+    public Scan(Condition condition, LeafReaderContext segment, int from, int to, Runnable pulse) throws IOException {
+        Condition.All all =
+                condition instanceof Condition.All own ? own : new Condition.All(List.of(condition), List.of());
+        int maxDoc = segment.reader().maxDoc();
+        List<Matcher> required = new ArrayList<>();
+        long candidates = maxDoc;
+        for (Condition member : all.required()) {
+            if (!(member instanceof Condition.InRange range)) {
+                required.add(member.open(segment));
+                candidates = Math.min(candidates, required.getLast().cost());
+            } else if (!range.range().covers(segment.reader())) {
+                checked.add(member.open(segment));
+            }
+        }
+        for (Matcher range : List.copyOf(checked)) {
+            if (candidates > maxDoc / 2 && range.cost() < maxDoc / DOCS_PER_MATCH_OF_A_LEADING_RANGE) {
+                checked.remove(range);
+                required.add(range);
+                candidates = range.cost();
+            }
+        }
+        for (Matcher range : checked) range.expect(candidates);
+        if (required.isEmpty()) required.add(everything(segment));
+        List<Matcher> excluded = new ArrayList<>();
+        for (Condition member : all.excluded()) excluded.add(member.open(segment));
+        this.listed = required.size() + excluded.size() == 1
+                ? required.getFirst()
+                : new AllMatcher(required, excluded, maxDoc);
+        this.live = segment.reader().getLiveDocs();
+        this.window = new FixedBitSet(Math.min(to - from, Thresholds.size(WINDOW_DOCS, Long.SIZE)));
+        this.pulse = pulse;
+        this.next = from;
+        this.end = to;
+    }
+
+    private static Matcher everything(LeafReaderContext segment) throws IOException {
+        IndexSearcher searcher = new IndexSearcher(segment.reader());
+        return new LuceneMatcher(
+                MatchAllDocsQuery.INSTANCE.createWeight(searcher, ScoreMode.COMPLETE_NO_SCORES, 1), segment);
+    }
+
+    /** Replaces the batch's documents with the next matches. Returns false if there are no more. */
+    public boolean next(Batch batch) throws IOException {
+        batch.size = 0;
+        while (batch.size == 0 && next < end) {
+            while (!batch.isFull() && next < end) batch.add(window, fillWindow());
+            for (Matcher range : checked) batch.size = range.keep(batch.docs, batch.size);
+        }
+        return batch.size > 0;
+    }
+
+    /** Counts the matches, and may stop once they are more than the limit. */
+    public long count(long limit, Batch batch) throws IOException {
+        long count = 0;
+        while (count <= limit && next < end) {
+            if (checked.isEmpty()) {
+                fillWindow();
+                count += window.cardinality();
+            } else if (next(batch)) {
+                count += batch.size;
+            }
+        }
+        return count;
+    }
+
+    /** Returns where the window begins. */
+    private int fillWindow() throws IOException {
+        pulse.run();
+        int from = next;
+        int to = from + Math.min(window.length(), end - from);
+        window.clear();
+        // Windows begin at whole words, which makes masking them quicker.
+        next = Math.max(to, listed.addTo(window, from, to) & -Long.SIZE);
+        if (live != null) live.applyMask(window, from);
+        return from;
+    }
+}

@@ -1,0 +1,237 @@
+package io.sluice.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Decoder;
+import io.sluice.index.ShardView;
+import io.sluice.json.Json;
+import io.sluice.search.PlainSearch.Match;
+import io.sluice.search.aggregation.Bucket;
+import io.sluice.search.aggregation.Output;
+import io.sluice.search.aggregation.Workspace;
+import io.sluice.search.column.Thresholds;
+import io.sluice.search.count.Helpers;
+import io.sluice.search.lucene.LuceneSearch;
+import io.sluice.search.lucene.MemoryShares;
+import io.sluice.search.lucene.OpenShard;
+import io.sluice.search.lucene.Pulse;
+import io.sluice.search.message.Findings;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.message.SearchBody;
+import io.sluice.search.message.Task;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random facets and totals, asked again and again while items are replaced, amended, deleted and merged: of the newest view, of
+ * older ones, and by several threads at once. {@code -Dcounting.seeds=N} runs more.
+ */
+class CountingTest {
+    private static final int SHARDS = 2;
+    private static final IndexRef INDEX = new IndexRef("items", "uuid", 1, null);
+
+    @TempDir
+    Path root;
+
+    private Random random;
+    private RandomFacets facets;
+    private SearchRig rig;
+    private LuceneSearch lucene;
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("counting.seeds", 4));
+    }
+
+    @AfterEach
+    void raiseThresholds() {
+        System.clearProperty(Thresholds.EAGER);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void fastPathsCountWhatPlainLuceneFinds(long seed) throws IOException {
+        System.setProperty(Thresholds.EAGER, "true");
+        // Every fourth seed has caches so small that columns, dictionaries, logs and counts push each other out.
+        boolean cramped = seed % 4 == 3;
+        run(seed, 1_500, 16, 16, cramped ? 2 << 20 : 1 << 30);
+        if (!cramped) assertThat(lucene.keptCounts().corrected()).isGreaterThan(50);
+    }
+
+    @Test
+    void soDoTheyAtTheirOwnSizes() throws IOException {
+        run(-1, 24_000, 5, 6, 1 << 30);
+        assertThat(lucene.keptCounts().corrected()).isPositive();
+    }
+
+    private void run(long seed, int items, int rounds, int searches, long heapBytes) throws IOException {
+        random = new Random(seed);
+        facets = new RandomFacets(random);
+        lucene = new LuceneSearch(new MemoryShares(heapBytes));
+        List<SearchBody> bodies = Stream.generate(this::body).limit(searches).toList();
+        List<List<ShardView>> open = new ArrayList<>();
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < items; id++) {
+                shardOf(id).put("" + id, facets.item());
+                if (id == items / 2) rig.publish();
+            }
+            try {
+                for (int round = 0; round < rounds; round++) {
+                    rig.publish();
+                    open.add(rig.shards.stream().map(RigShard::acquire).toList());
+                    if (open.size() > 4) open.remove(random.nextInt(3)).forEach(ShardView::close);
+                    ask(bodies, open);
+                    for (int skipped = random.nextInt(3); skipped >= 0; skipped--) change(items, skipped > 0);
+                }
+            } finally {
+                open.forEach(views -> views.forEach(ShardView::close));
+            }
+        }
+    }
+
+    private RigShard shardOf(int id) {
+        return rig.shards.get(id % SHARDS);
+    }
+
+    private SearchBody body() {
+        String aggregations = facets.aggregations(random.nextInt(4), 2, true);
+        return new SearchBody(Json.toBytes(SearchRig.json(
+                "{'size':0,'track_total_hits':true,'query':%s,'aggs':%s}".formatted(facets.query(2), aggregations))));
+    }
+
+    private void change(int items, boolean publish) throws IOException {
+        // Some rounds only amend or delete, and so leave the segments as they are.
+        int kinds = random.nextBoolean() ? 4 : 6;
+        for (int left = random.nextInt(30); left > 0; left--) {
+            int id = random.nextInt(random.nextBoolean() ? 40 : items);
+            switch (random.nextInt(kinds)) {
+                case 0 -> shardOf(id).delete("" + id);
+                case 1, 2, 3 -> shardOf(id).delete("" + id);
+                default -> shardOf(id).put("" + id, facets.item());
+            }
+        }
+        if (random.nextInt(20) == 0) shardOf(random.nextInt(SHARDS)).merge();
+        if (publish) rig.publish();
+    }
+
+    private void ask(List<SearchBody> bodies, List<List<ShardView>> open) {
+        List<Runnable> searches = new ArrayList<>();
+        for (SearchBody body : bodies) {
+            int beats = random.nextInt(40);
+            List<ShardView> older = open.get(random.nextInt(open.size()));
+            if (random.nextInt(6) == 0) searches.add(() -> cancel(body, open.getLast(), beats));
+            if (random.nextInt(4) > 0) searches.add(() -> check(body, open.getLast()));
+            if (random.nextInt(5) == 0) searches.add(() -> check(body, older));
+        }
+        searches.parallelStream().forEach(Runnable::run);
+    }
+
+    /** A search that stops halfway must leave nothing wrong behind. */
+    private void cancel(SearchBody body, List<ShardView> views, int beats) {
+        try {
+            search(body, views, beats);
+        } catch (CancellationException expected) {
+            // Unless it needed fewer beats.
+        }
+    }
+
+    private void check(SearchBody body, List<ShardView> views) {
+        Map<JsonNode, List<Match>> known = new HashMap<>();
+        PlainFacets plain = new PlainFacets(query -> known.computeIfAbsent(query, _ -> plainMatches(query, views)));
+        JsonNode json = Json.parse(body.bytes());
+        List<Match> matches = plain.search().apply(json.get("query"));
+        Findings found = search(body, views, Integer.MAX_VALUE);
+        assertThat(found.matches().total()).as("%s", json).isEqualTo(matches.size());
+        if (!body.aggregations().isEmpty())
+            assertContains(render(body, found), plain.of(json.get("aggs"), matches), json + " at ");
+    }
+
+    private List<Match> plainMatches(JsonNode query, List<ShardView> views) {
+        try {
+            List<Match> matches = new ArrayList<>();
+            for (ShardView view : views) matches.addAll(PlainSearch.matches(rig.schema, view, 0, query));
+            return matches;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Findings search(SearchBody body, List<ShardView> views, int beats) {
+        AtomicInteger left = new AtomicInteger(beats);
+        Pulse pulse = new Pulse() {
+            @Override
+            public void beat() {
+                if (left.decrementAndGet() < 0) throw new CancellationException();
+            }
+
+            @Override
+            public Helpers helpers() {
+                return step -> {
+                    ForkJoinPool.commonPool().submit(step::getAsBoolean);
+                    return true;
+                };
+            }
+        };
+        List<OpenShard> shards = IntStream.range(0, SHARDS)
+                .mapToObj(rank ->
+                        new OpenShard(rank, INDEX, rig.schema, views.get(rank).reader()))
+                .toList();
+        try {
+            Task task = new Task(body, 0, Task.ANY_AGE, true, null, null);
+            return lucene.search(task, shards, Share.WHOLE, body.request().countLimit(), pulse)
+                    .findings();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private JsonNode render(SearchBody body, Findings found) {
+        Bucket bucket = body.aggregations().newBucket(new Workspace(0));
+        bucket.add(new Decoder(found.aggregations()));
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (var json = Json.MAPPER.createGenerator(bytes)) {
+            json.writeStartObject();
+            bucket.renderChildren(new Output(json, List.of(rig.schema), false, false, 0));
+            json.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Json.parse(bytes.toByteArray());
+    }
+
+    /** A sum must be the exact one, rounded once, but for what twice a double's precision loses where values cancel. */
+    private static void assertContains(JsonNode actual, JsonNode expected, String path) {
+        if (expected.isObject()) {
+            for (Map.Entry<String, JsonNode> member : expected.properties())
+                assertContains(actual.path(member.getKey()), member.getValue(), path + "/" + member.getKey());
+        } else if (expected.isArray()) {
+            assertThat(actual.size()).as(path).isEqualTo(expected.size());
+            for (int i = 0; i < expected.size(); i++) assertContains(actual.get(i), expected.get(i), path + "/" + i);
+        } else if (expected.isNumber()) {
+            assertThat(actual.asDouble(Double.NaN)).as(path).isCloseTo(expected.asDouble(), within(1e-22));
+        } else {
+            assertThat(actual).as(path).isEqualTo(expected);
+        }
+    }
+}
