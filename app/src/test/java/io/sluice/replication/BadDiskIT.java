@@ -67,6 +67,33 @@ final class BadDiskIT {
         shop.awaitCompleteOn(cluster.nodeNames());
     }
 
+    @Test
+    void aMergeThatDoesNotFitWaitsAndEndsNoTerm() throws Exception {
+        Shop shop = new Shop(cluster, 2);
+        String primary = shop.primary();
+        long term = shop.write(primary, "true");
+        limitFileSize(primary, "6000000");
+        for (int i = 0; i < 14; i++) shop.writeMegabytes(primary, 1, "true");
+
+        eventually(() -> assertThat(cluster.get("/_cluster/health").ok().findValuesAsText("reason"))
+                .singleElement()
+                .asString()
+                .contains("waits for room"));
+        TestCluster.Response forced = cluster.call("POST", "/shop/_forcemerge?max_num_segments=1", "");
+        assertThat(forced.body()).contains("has no room");
+        assertThat(shop.write(primary, "true")).isEqualTo(term);
+        cluster.nodeNames().forEach(shop::assertCompleteOn);
+        eventually(() -> assertThat(largeFiles(primary))
+                .as("what the dropped merges wrote")
+                .isEmpty());
+
+        limitFileSize(primary, "unlimited");
+        eventually(() -> assertThat(largeFiles(primary)).isNotEmpty());
+        cluster.awaitGreen();
+        assertThat(shop.write(primary, "true")).isEqualTo(term);
+        cluster.nodeNames().forEach(shop::assertCompleteOn);
+    }
+
     /** Writes past the limit fail as they do on a full disk, and this needs no privileges. */
     private void limitFileSize(String node, String bytes) throws Exception {
         String pid = String.valueOf(cluster.launcher().member(node).pid());

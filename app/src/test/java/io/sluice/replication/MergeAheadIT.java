@@ -27,10 +27,7 @@ final class MergeAheadIT {
         for (int i = 0; i < 3; i++) shop.writeMegabytes(primary, 3, "true");
 
         cluster.storeFaults("{\"keyPattern\": \"/segments/\", \"methods\": [\"PUT\"], \"hold\": true}");
-        CompletableFuture<JsonNode> merge = CompletableFuture.supplyAsync(
-                () -> cluster.callOn(primary, "POST", "/shop/_forcemerge?max_num_segments=1", "")
-                        .ok(),
-                Thread::startVirtualThread);
+        CompletableFuture<JsonNode> merge = forceMerge(primary);
         eventually(() -> assertThat(cluster.storeStats().path("held")).isNotEmpty());
         assertRefreshesGoOn(shop, primary);
 
@@ -64,6 +61,55 @@ final class MergeAheadIT {
         for (String replica : shop.replicas()) {
             assertThat(shop.counted(replica, "GET segments", "bytesOut")).isBetween(mergedBytes, mergedBytes * 11 / 10);
         }
+    }
+
+    @Test
+    void aMergeThatIsDamagedInTheStoreIsStoredAgainAndNeverPublished() {
+        Shop shop = new Shop(cluster, 2);
+        String primary = shop.primary();
+        for (int i = 0; i < 3; i++) shop.writeMegabytes(primary, 3, "true");
+        cluster.storeFaults("{\"keyPattern\": \"/segments/\", \"flipBitRate\": 1, \"quirks\": [\"ignoredChecksums\"]}");
+        CompletableFuture<JsonNode> merge = forceMerge(primary);
+        eventually(() ->
+                assertThat(shop.counted(primary, "PUT segments", "requests")).isGreaterThan(1));
+        assertRefreshesGoOn(shop, primary);
+        assertThat(merge).isNotDone();
+
+        cluster.storeFaults("{}");
+        merge.join();
+        assertRefreshesGoOn(shop, primary);
+    }
+
+    @Test
+    void aMergeThatIsAdmittedDuringALongPublishTravelsOnce() throws InterruptedException {
+        Shop shop = new Shop(cluster, 2);
+        String primary = shop.primary();
+        for (int i = 0; i < 3; i++) shop.writeMegabytes(primary, 3, "true");
+        cluster.storeFaults("{\"keyPattern\": \"/segments/\", \"methods\": [\"GET\"], \"outage\": \"refuse\"}");
+        CompletableFuture<JsonNode> merge = forceMerge(primary);
+        String writer = shop.owner().writer();
+        eventually(() ->
+                assertThat(shop.head(writer).entries().getFirst().merges()).isNotEmpty());
+        List<StoredFile> merged =
+                shop.head(writer).entries().getFirst().merges().getFirst();
+
+        cluster.storeFaults(
+                "{\"rules\": [{\"keyPattern\": \"/packs/\", \"methods\": [\"PUT\"], \"outage\": \"refuse\"},"
+                        + "{\"keyPattern\": \"/segments/\", \"methods\": [\"GET\"], \"latencyMs\": 2000}]}");
+        shop.write(primary, "false");
+        Thread.sleep(36_000);
+        cluster.storeFaults("{}");
+        // The call itself may have run out of time.
+        merge.handle((_, _) -> true).join();
+        eventually(() -> assertThat(shop.manifest().files()).containsAll(merged));
+        assertThat(shop.counted(primary, "PUT segments", "requests")).isEqualTo(1);
+    }
+
+    private CompletableFuture<JsonNode> forceMerge(String via) {
+        return CompletableFuture.supplyAsync(
+                () -> cluster.callOn(via, "POST", "/shop/_forcemerge?max_num_segments=1", "")
+                        .ok(),
+                Thread::startVirtualThread);
     }
 
     private void assertRefreshesGoOn(Shop shop, String via) {

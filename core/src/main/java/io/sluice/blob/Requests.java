@@ -87,7 +87,10 @@ public final class Requests {
         sender.send(new Errand(Errand.Verb.GET, key, end - target.nextOffset()), store -> {
             long from = target.nextOffset();
             AtomicLong cursor = new AtomicLong(from);
-            BlobStore.Sink sink = (bytes, at, length) -> target.accept(cursor.getAndAdd(length), bytes, at, length);
+            BlobStore.Sink sink = (bytes, at, length) -> {
+                target.accept(cursor.getAndAdd(length), bytes, at, length);
+                sender.onMoved(length);
+            };
             return from >= end
                     ? CompletableFuture.<Void>completedFuture(null)
                     : store.read(key, from, end - from, sink);

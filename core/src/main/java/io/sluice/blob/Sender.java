@@ -51,7 +51,11 @@ record Sender(
                 BlobException failure;
                 try {
                     CompletableFuture<T> answer = attempt(errand, attempt == 1 ? hedging : null, patience, request);
-                    if (answer != null) return fibers.await(answer);
+                    if (answer != null) {
+                        T result = fibers.await(answer);
+                        if (errand.stores()) onMoved(errand.bytes());
+                        return result;
+                    }
                     failure = new BlobException(
                             BlobException.Kind.UNKNOWN, errand.key() + ": no answer in " + patience + " ms", null);
                     // A store that is merely slow must get the time to finish.
@@ -75,6 +79,10 @@ record Sender(
     /** Exactly one request, whose failure is thrown. */
     <T> T sendOnce(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
         return fibers.await(Objects.requireNonNull(attempt(errand, null, Fibers.FOREVER, request)));
+    }
+
+    void onMoved(long bytes) {
+        health.onMoved(priority, bytes);
     }
 
     Trouble watch(Errand errand) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class StoreHealth {
     private long unansweredSince = -1;
     private volatile @Nullable String unsafe;
     private double recentRequests;
+    private final AtomicLongArray moved = new AtomicLongArray(Priority.values().length);
     private long countedAt;
     private long conditionalWrites;
 
@@ -77,6 +79,20 @@ public final class StoreHealth {
         return unsafe;
     }
 
+    /**
+     * A running total of the bytes of bulk transfers at that priority. They take turns, so while this grows, one that has yet
+     * to move a byte is getting nearer too.
+     */
+    public long moved(Priority priority) {
+        return moved.get(priority.ordinal());
+    }
+
+    /** Whether requests for that key keep failing. */
+    public boolean isFailing(String key) {
+        return troubles.stream()
+                .anyMatch(trouble -> trouble.errand().key().equals(key) && trouble.failures() >= LASTING_FAILURES);
+    }
+
     /** A running total. */
     public long conditionalWrites() {
         return conditionalWrites;
@@ -95,6 +111,11 @@ public final class StoreHealth {
 
     void onAnswered(Priority priority) {
         if (priority == Priority.URGENT) unansweredSince = -1;
+    }
+
+    /** Any thread may call it. */
+    void onMoved(Priority priority, long bytes) {
+        moved.addAndGet(priority.ordinal(), bytes);
     }
 
     void onConditionalWrite() {

@@ -40,7 +40,8 @@ public record NodeStatus(
      * @param serving false while it refuses searches
      * @param lagMillis for how long it has known of a checkpoint that it has not applied
      * @param proofAgeMillis how long ago its checkpoint was last shown to be the latest; {@link #NO_PROOF} if never
-     * @param bytesFetched a running total, so that slowness can be told from lack of progress
+     * @param bytesFetched a running total
+     * @param progress it grows while the copy is getting nearer, however slowly, waiting its turn included
      * @param failure why its disk keeps it out of service, or null
      */
     public record CopyStatus(
@@ -53,6 +54,7 @@ public record NodeStatus(
             long sizeBytes,
             long bytesBehind,
             long bytesFetched,
+            long progress,
             @Nullable String failure) {
         public static final long NO_PROOF = -1;
 

@@ -91,6 +91,7 @@ public final class StatusDelta {
                 sizeBytes,
                 0,
                 0,
+                0,
                 copy.failure());
     }
 
@@ -150,7 +151,7 @@ public final class StatusDelta {
                 .number(copy.proofAgeMillis() + 1)
                 .number(copy.sizeBytes())
                 .number(copy.bytesBehind());
-        out.number(copy.bytesFetched()).optionalString(copy.failure());
+        out.number(copy.bytesFetched()).number(copy.progress()).optionalString(copy.failure());
     }
 
     private static CopyStatus readCopy(Decoder in) {
@@ -161,6 +162,7 @@ public final class StatusDelta {
                 in.flag(),
                 in.number(),
                 in.number() - 1,
+                in.number(),
                 in.number(),
                 in.number(),
                 in.number(),

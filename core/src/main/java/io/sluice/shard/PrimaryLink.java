@@ -36,6 +36,9 @@ public interface PrimaryLink {
     /** Completes when a merged segment may enter a snapshot. A large one is on the replicas by then. */
     CompletableFuture<Void> admitMerge(List<IndexFile> segment);
 
+    /** Follows each {@link #admitMerge}, once every capture that begins has the segment, or none ever will. */
+    default void onMergeEnded(List<IndexFile> segment) {}
+
     /** Reports that the index is broken, as after a disk error. The shard is taken over again from the bucket. */
     void fail(Throwable cause);
 }

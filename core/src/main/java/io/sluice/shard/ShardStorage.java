@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's local files and the reader over them. A copy and a primary on one node share it. It is thread-safe, and
@@ -33,6 +34,20 @@ public interface ShardStorage {
 
     /** Deletes files and partial downloads that are not named here, once no reader and no primary uses them. */
     void keepOnly(Set<String> fileNames) throws IOException;
+
+    /** A running total of the bytes that {@link #has} and {@link #download} have read to check them. It does not block. */
+    default long bytesChecked() {
+        return 0;
+    }
+
+    /**
+     * Sets room aside for a download that can wait, so that it takes none from those that cannot.
+     *
+     * @return gives the room back; null if there is not enough
+     */
+    default @Nullable Runnable claimRoom(long bytes) {
+        return () -> {};
+    }
 
     /** The oldest checkpoint that a reader still holds, or {@link CheckpointId#NONE}. It does not block. */
     CheckpointId oldestInUse();

@@ -26,6 +26,7 @@ class CopyStatusTest {
                 0,
                 0,
                 0,
+                0,
                 null);
     }
 }

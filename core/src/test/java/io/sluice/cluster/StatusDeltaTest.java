@@ -63,6 +63,7 @@ class StatusDeltaTest {
                                 1_000 * refresh,
                                 9,
                                 100 * refresh,
+                                100 * refresh,
                                 serving ? null : "full"))
                         .toList(),
                 ids.stream()

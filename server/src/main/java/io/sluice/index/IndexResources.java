@@ -1,6 +1,7 @@
 package io.sluice.index;
 
 import io.sluice.capacity.LowPriority;
+import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.writer.MergeLanes;
 import java.time.Duration;
@@ -31,6 +32,7 @@ public final class IndexResources implements AutoCloseable {
             new ArrayBlockingQueue<>(MAX_QUEUED_RELEASES),
             daemons("index-release"),
             (task, _) -> task.run());
+    private final DiskRoom room = new DiskRoom();
     private final Set<FileAudit> audits = ConcurrentHashMap.newKeySet();
 
     public IndexResources() {
@@ -51,6 +53,7 @@ public final class IndexResources implements AutoCloseable {
         this.limits = limits;
         long pause = limits.auditInterval().toMillis();
         watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);
+        watcher.scheduleWithFixedDelay(room::retryAll, pause, pause, TimeUnit.MILLISECONDS);
         scrubber.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::scrub), pause, pause, TimeUnit.MILLISECONDS);
     }
 
@@ -64,6 +67,10 @@ public final class IndexResources implements AutoCloseable {
 
     MergeLanes mergeLanes() {
         return mergeLanes;
+    }
+
+    public DiskRoom room() {
+        return room;
     }
 
     Set<FileAudit> audits() {

@@ -2,6 +2,7 @@ package io.sluice.index;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.id.CheckpointId;
+import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.FileIntake;
 import io.sluice.index.folder.FileRangeStream;
@@ -118,6 +119,7 @@ public final class LuceneStorage implements ShardStorage {
                                 cores,
                                 audit,
                                 resources.mergeLanes(),
+                                resources.room(),
                                 resources.limits().maxSegmentBytes()));
                 writer = opened;
                 lastWriterTerm = term;
@@ -204,6 +206,20 @@ public final class LuceneStorage implements ShardStorage {
         release(cores.keepOnly(fileNames));
         intake.keepOnly(fileNames);
         folder.keepOnly(fileNames);
+    }
+
+    @Override
+    public long bytesChecked() {
+        return intake.bytesChecked();
+    }
+
+    @Override
+    public @Nullable Runnable claimRoom(long bytes) {
+        DiskRoom room = resources.room();
+        String shortage = room.shortage(folder, bytes);
+        // The caller asks again for as long as it wants the room, so the note lapses by itself.
+        if (shortage != null) room.note("a merged segment of shard " + folder + " cannot be fetched: " + shortage);
+        return room.claim(folder, bytes);
     }
 
     @Override

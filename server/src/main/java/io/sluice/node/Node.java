@@ -139,7 +139,7 @@ final class Node {
                 new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security, memory);
         catalog = new SharedCatalog(
                 fibers, storedCatalog, transport, this::audience, new Retirement(fibers, bucket)::retire);
-        StatusBoard status = new StatusBoard(fibers, bucket, disk);
+        StatusBoard status = new StatusBoard(fibers, bucket, disk, resources.room());
         cluster = new ClusterNode(
                 settings,
                 transport,

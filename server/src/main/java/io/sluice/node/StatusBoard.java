@@ -6,6 +6,7 @@ import io.sluice.blob.Trouble;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
+import io.sluice.index.folder.DiskRoom;
 import io.sluice.load.NodeLoad;
 import io.sluice.replication.Replication;
 import io.sluice.runtime.Fibers;
@@ -25,6 +26,7 @@ final class StatusBoard {
 
     private final Fibers fibers;
     private final Bucket bucket;
+    private final DiskRoom room;
     private final Signal changed;
     private volatile boolean urgent;
     private volatile DiskState disk;
@@ -36,7 +38,8 @@ final class StatusBoard {
         }
     }
 
-    StatusBoard(Fibers fibers, Bucket bucket, ShardDisk shardDisk) throws IOException {
+    StatusBoard(Fibers fibers, Bucket bucket, ShardDisk shardDisk, DiskRoom room) throws IOException {
+        this.room = room;
         this.fibers = fibers;
         this.bucket = bucket;
         this.changed = new Signal(fibers);
@@ -93,7 +96,7 @@ final class StatusBoard {
         }
     }
 
-    private static List<NodeStatus.Problem> problems(StoreHealth store, @Nullable String writeRefusal) {
+    private List<NodeStatus.Problem> problems(StoreHealth store, @Nullable String writeRefusal) {
         List<NodeStatus.Problem> problems = new ArrayList<>();
         String unsafe = store.unsafe();
         if (unsafe != null) problems.add(new NodeStatus.Problem(unsafe, true));
@@ -102,6 +105,8 @@ final class StatusBoard {
         boolean stopsWrites = stuck != null && stuck.errand().key().startsWith(Keys.WRITERS);
         store.lastingTroubles().forEach(reason -> problems.add(new NodeStatus.Problem(reason, stopsWrites)));
         if (writeRefusal != null) problems.add(new NodeStatus.Problem(writeRefusal, false));
+        String noRoom = room.problem();
+        if (noRoom != null) problems.add(new NodeStatus.Problem(noRoom, false));
         return problems;
     }
 }

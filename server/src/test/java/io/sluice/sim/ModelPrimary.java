@@ -134,6 +134,7 @@ final class ModelPrimary implements Primary {
             // Now and then a merge is dropped after all, as when every document in it was deleted meanwhile.
             boolean used = failure == null && !closed && filesWritten % 7 != 0;
             storage.pin(used ? sources : merged, -1);
+            link.onMergeEnded(merged);
             if (!used) return;
             segments.removeAll(sources);
             segments.addAll(merged);

@@ -5,7 +5,7 @@ import io.sluice.id.CheckpointId;
 import org.jspecify.annotations.Nullable;
 
 /** How long a copy that is not serving has gone without progress. */
-record CopyHealth(long bytesFetched, CheckpointId applied, boolean failed, long sinceMillis) {
+record CopyHealth(long progress, CheckpointId applied, boolean failed, long sinceMillis) {
     private static final long FAILED_FOR_MILLIS = 5_000;
     private static final long STALLED_FOR_MILLIS = 60_000;
     private static final long HELD_BACK_FOR_MILLIS = 600_000;
@@ -13,10 +13,10 @@ record CopyHealth(long bytesFetched, CheckpointId applied, boolean failed, long 
     static CopyHealth observe(@Nullable CopyHealth before, @Nullable CopyStatus copy, long nowMillis) {
         CopyHealth now = copy == null
                 ? new CopyHealth(0, CheckpointId.NONE, false, nowMillis)
-                : new CopyHealth(copy.bytesFetched(), copy.applied(), copy.failure() != null, nowMillis);
+                : new CopyHealth(copy.progress(), copy.applied(), copy.failure() != null, nowMillis);
         if (before == null || before.failed != now.failed) return now;
         // Bytes that a failed disk cannot keep are not progress.
-        boolean stuck = now.failed || (before.bytesFetched == now.bytesFetched && before.applied.equals(now.applied));
+        boolean stuck = now.failed || (before.progress == now.progress && before.applied.equals(now.applied));
         return stuck ? before : now;
     }
 

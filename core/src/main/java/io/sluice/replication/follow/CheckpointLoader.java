@@ -2,6 +2,7 @@ package io.sluice.replication.follow;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.Priority;
+import io.sluice.blob.StoreHealth;
 import io.sluice.format.Manifest;
 import io.sluice.format.Pointer;
 import io.sluice.format.StoredFile;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,6 +37,7 @@ final class CheckpointLoader {
     private final NavigableMap<CheckpointId, Slice> slices = new TreeMap<>();
     private CheckpointId loading = CheckpointId.NONE;
     private long fetchedWhenDone;
+    private LongSupplier movedWhileFetching = () -> 0;
     private boolean mayHaveLeftovers = true;
 
     CheckpointLoader(NodeContext node, ShardId shard, ShardStorage storage) {
@@ -78,6 +81,11 @@ final class CheckpointLoader {
         return downloader.bytesFetched();
     }
 
+    /** It grows while files are checked or fetched, and while a fetch waits its turn behind others that are moving. */
+    long progress() {
+        return storage.bytesChecked() + downloader.bytesFetched() + movedWhileFetching.getAsLong();
+    }
+
     long bytesBehind() {
         return Math.max(0, fetchedWhenDone - downloader.bytesFetched());
     }
@@ -114,7 +122,7 @@ final class CheckpointLoader {
             fetchedWhenDone = downloader.bytesFetched() + bytes;
             Priority priority =
                     !urgent ? Priority.RECOVERY : bytes <= URGENT_BYTES ? Priority.URGENT : Priority.CATCH_UP;
-            downloader.fetch(missing, node.bucket().requests(priority, wanted));
+            fetch(missing, priority, wanted);
             fetchedWhenDone = 0;
         }
         node.fibers().perform(() -> {
@@ -122,6 +130,18 @@ final class CheckpointLoader {
             storage.serve(manifest.id(), manifest.snapshot());
         });
         slices.headMap(manifest.id(), true).clear();
+    }
+
+    private void fetch(List<StoredFile> files, Priority priority, BooleanSupplier wanted) {
+        StoreHealth store = node.bucket().health();
+        long offset = movedWhileFetching.getAsLong() - store.moved(priority);
+        movedWhileFetching = () -> offset + store.moved(priority);
+        try {
+            downloader.fetch(files, node.bucket().requests(priority, wanted));
+        } finally {
+            long total = movedWhileFetching.getAsLong();
+            movedWhileFetching = () -> total;
+        }
     }
 
     /** Deletes the local files that neither the applied checkpoint nor a pending merge needs. */

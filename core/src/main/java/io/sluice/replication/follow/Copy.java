@@ -178,7 +178,7 @@ public final class Copy {
         if (current == null) return new CopyReport(shard, CheckpointId.NONE, false, List.of());
         CheckpointId oldest =
                 applied == null ? current.loading() : current.storage().oldestInUse();
-        return new CopyReport(shard, oldest, proofs.serving(), current.merges().ready());
+        return new CopyReport(shard, oldest, proofs.serving(), current.merges().reports());
     }
 
     NodeStatus.CopyStatus status() {
@@ -194,6 +194,7 @@ public final class Copy {
                 applied == null ? 0 : applied.sizeBytes(),
                 current == null ? 0 : current.bytesBehind(),
                 current == null ? 0 : current.bytesFetched(),
+                current == null ? 0 : current.progress(),
                 failures >= FAILURES_TO_REPORT ? failure : null);
     }
 

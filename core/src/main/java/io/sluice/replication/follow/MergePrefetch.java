@@ -3,10 +3,13 @@ package io.sluice.replication.follow;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Priority;
+import io.sluice.blob.StoreHealth;
 import io.sluice.format.Head;
 import io.sluice.format.StoredFile;
 import io.sluice.id.CheckpointId;
+import io.sluice.replication.message.MergeReport;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
@@ -14,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
@@ -29,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class MergePrefetch {
     private static final Logger LOG = LoggerFactory.getLogger(MergePrefetch.class);
     private static final long RETRY_MILLIS = 2_000;
+    private static final int MAX_RETRY_STEPS = 15;
+    /** Bytes can go wrong once on their way. */
+    private static final int TRIES_TO_BLAME = 2;
 
     private static final class Merge {
         final List<StoredFile> files;
@@ -38,6 +45,9 @@ final class MergePrefetch {
 
         boolean ready;
         boolean stopped;
+        boolean fetching;
+        int failures;
+        int timesBad;
 
         /** The first checkpoint whose head no longer named it. That checkpoint may well use it. */
         @Nullable
@@ -51,12 +61,14 @@ final class MergePrefetch {
     private final NodeContext node;
     private final ShardStorage storage;
     private final Downloader downloader;
+    private final Changes changes;
     private final Map<String, Merge> merges = new TreeMap<>();
 
     MergePrefetch(NodeContext node, ShardStorage storage, Downloader downloader) {
         this.node = node;
         this.storage = storage;
         this.downloader = downloader;
+        this.changes = new Changes(node.fibers());
     }
 
     /** Starts on the merges that the newest known head entry names. */
@@ -95,36 +107,73 @@ final class MergePrefetch {
         return merges.values().stream().flatMap(merge -> merge.files.stream());
     }
 
-    List<String> ready() {
+    List<MergeReport> reports() {
         return merges.entrySet().stream()
-                .filter(merge -> merge.getValue().ready)
-                .map(Map.Entry::getKey)
+                .map(merge -> report(merge.getKey(), merge.getValue()))
                 .toList();
+    }
+
+    private MergeReport report(String key, Merge merge) {
+        if (merge.ready) return new MergeReport(key, MergeReport.State.READY, 0);
+        if (merge.timesBad >= TRIES_TO_BLAME) return new MergeReport(key, MergeReport.State.BAD, 0);
+        StoreHealth store = node.bucket().health();
+        boolean hopeful = merge.fetching && merge.failures <= TRIES_TO_BLAME && !store.isFailing(key);
+        return new MergeReport(
+                key, MergeReport.State.FETCHING, hopeful ? store.moved(priorityOf(merge)) + storage.bytesChecked() : 0);
     }
 
     private void stop(Predicate<Merge> which) {
         List<Merge> chosen = merges.values().stream().filter(which).toList();
         chosen.forEach(merge -> merge.stopped = true);
+        changes.announce();
         for (Merge merge : chosen) {
             if (merge.fetch != null) node.fibers().waitFor(merge.fetch, Fibers.FOREVER);
         }
     }
 
     private void fetch(Merge merge) {
-        List<IndexFile> segment = merge.files.stream().map(StoredFile::file).toList();
-        Priority priority = node.bucket().mergePriority(IndexFile.totalLength(segment));
-        while (!merge.stopped && !merge.ready && merge.goneAt == null) {
+        long bytes = IndexFile.totalLength(segmentOf(merge));
+        Runnable giveRoomBack = null;
+        while (isWanted(merge)) {
             try {
-                downloader.fetch(
-                        downloader.missing(merge.files), node.bucket().requests(priority, () -> !merge.stopped));
-                node.fibers().perform(() -> storage.warm(segment));
-                merge.ready = true;
+                List<StoredFile> missing = downloader.missing(merge.files);
+                if (giveRoomBack == null && !missing.isEmpty())
+                    giveRoomBack = node.fibers()
+                            .call(() -> Optional.ofNullable(storage.claimRoom(bytes)))
+                            .orElse(null);
+                merge.fetching = giveRoomBack != null || missing.isEmpty();
+                if (merge.fetching) {
+                    downloader.fetch(missing, node.bucket().requests(priorityOf(merge), () -> !merge.stopped));
+                    node.fibers().perform(() -> storage.warm(segmentOf(merge)));
+                    merge.ready = true;
+                }
             } catch (CancellationException _) {
-                return;
+                break;
             } catch (BlobException | UncheckedIOException | CorruptDataException e) {
                 LOG.warn("could not fetch {} ahead: {}", merge.files.getFirst().key(), e.getMessage());
-                node.fibers().sleep(RETRY_MILLIS);
+                merge.failures++;
+                if (blamesTheObject(e)) merge.timesBad++;
             }
+            changes.await(() -> !isWanted(merge), RETRY_MILLIS * Math.clamp(merge.failures, 1, MAX_RETRY_STEPS));
         }
+        if (giveRoomBack != null) giveRoomBack.run();
+    }
+
+    private static boolean isWanted(Merge merge) {
+        return !merge.stopped && !merge.ready && merge.goneAt == null;
+    }
+
+    private static boolean blamesTheObject(Throwable failure) {
+        return failure instanceof CorruptDataException
+                || (failure instanceof BlobException blob && blob.kind() == BlobException.Kind.NOT_FOUND)
+                || (failure.getCause() != null && blamesTheObject(failure.getCause()));
+    }
+
+    private Priority priorityOf(Merge merge) {
+        return node.bucket().mergePriority(IndexFile.totalLength(segmentOf(merge)));
+    }
+
+    private static List<IndexFile> segmentOf(Merge merge) {
+        return merge.files.stream().map(StoredFile::file).toList();
     }
 }

@@ -10,21 +10,22 @@ import java.util.List;
  * What a copy tells its shard's writer.
  *
  * @param oldestInUse it needs no object that only earlier checkpoints use
- * @param mergesReady the keys of the pending merges that it has fetched and warmed
+ * @param merges the pending merges that it knows of
  */
-public record CopyReport(ShardId shard, CheckpointId oldestInUse, boolean serving, List<String> mergesReady) {
+public record CopyReport(ShardId shard, CheckpointId oldestInUse, boolean serving, List<MergeReport> merges) {
     public static byte[] encodeAll(List<CopyReport> reports) {
         return new Encoder()
                 .list(reports, (report, out) -> {
                     report.shard.writeTo(out);
                     report.oldestInUse.writeTo(out);
-                    out.flag(report.serving).strings(report.mergesReady);
+                    out.flag(report.serving).list(report.merges, MergeReport::writeTo);
                 })
                 .toBytes();
     }
 
     public static List<CopyReport> decodeAll(byte[] bytes) {
         return new Decoder(bytes)
-                .list(in -> new CopyReport(ShardId.readFrom(in), CheckpointId.readFrom(in), in.flag(), in.strings()));
+                .list(in -> new CopyReport(
+                        ShardId.readFrom(in), CheckpointId.readFrom(in), in.flag(), in.list(MergeReport::readFrom)));
     }
 }

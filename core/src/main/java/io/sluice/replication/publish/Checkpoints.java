@@ -135,7 +135,7 @@ final class Checkpoints {
     /** Heads name a merge as pending until they can name the checkpoint that uses it, or replicas would drop it. */
     void stage(Staged stored) {
         staged = stored;
-        merges.forgetUsed(stored.manifest().snapshot());
+        merges.forgetSettled(stored.manifest().snapshot());
         forgetPlacesBeyond(stored.manifest().snapshot());
     }
 
@@ -156,9 +156,6 @@ final class Checkpoints {
     /** Whether a checkpoint is due only so that old objects can go. */
     boolean pinsOldObjects() {
         if (moving || published == null) return false;
-        int pendingMerges = merges.pending().size();
-        merges.forgetUsed(published.manifest().snapshot());
-        moved |= merges.pending().size() < pendingMerges;
         return moved || (Keys.isPack(published.pointer().slice().key()) && publishedAt <= tooOldForPack());
     }
 

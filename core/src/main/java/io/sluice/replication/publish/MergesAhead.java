@@ -2,31 +2,38 @@ package io.sluice.replication.publish;
 
 import io.sluice.blob.Priority;
 import io.sluice.format.StoredFile;
+import io.sluice.replication.message.MergeReport;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Holds a shard's large merges back until its replicas have them, while refreshes go on with the old segments. */
 final class MergesAhead {
 
+    private static final Logger LOG = LoggerFactory.getLogger(MergesAhead.class);
     private static final long POLL_MILLIS = 250;
-    private static final long STRAGGLER_MILLIS = 60_000;
-    private static final long LONGEST_WAIT_MILLIS = 30 * 60_000;
 
-    /** An admitted merge whose documents were all deleted meanwhile never appears in a snapshot. */
-    private static final long UNUSED_MILLIS = 30_000;
-
-    private static final long NOT_ADMITTED = Long.MAX_VALUE / 2;
+    /** Where a merge stands in the order of captures, which alone says whether a snapshot can still come to use it. */
+    private enum Stage {
+        RUNNING,
+        ENDED,
+        BEFORE_CAPTURE
+    }
 
     private static final class Merge {
         final List<StoredFile> files;
-        long admittedAt = NOT_ADMITTED;
+        Stage stage = Stage.RUNNING;
 
         Merge(List<StoredFile> files) {
             this.files = files;
@@ -66,22 +73,44 @@ final class MergesAhead {
     void admit(List<IndexFile> segment) {
         inFlight++;
         try {
-            Set<String> healthyAtStart = roster.healthyReplicas(node.name(), node.now());
+            Set<String> onceHealthy = new TreeSet<>(roster.healthyReplicas(node.name(), node.now()));
             Priority priority = node.bucket().mergePriority(IndexFile.totalLength(segment));
-            Merge merge = new Merge(objects.store(priority, bundle -> bundle.addFiles(storage, segment)));
-            places.add(merge.files, node.now());
-            pending.add(merge);
-            awaitReplicas(merge.files.getFirst().key(), healthyAtStart);
-            merge.admittedAt = node.now();
+            while (true) {
+                Merge merge = new Merge(objects.store(priority, bundle -> bundle.addFiles(storage, segment)));
+                places.add(merge.files, node.now());
+                pending.add(merge);
+                String key = merge.files.getFirst().key();
+                if (awaitReplicas(key, onceHealthy) == MergeWait.Verdict.ADMIT) return;
+                LOG.warn("replicas find {} damaged, so it is stored again", key);
+                pending.remove(merge);
+            }
         } finally {
             inFlight--;
         }
     }
 
-    /** Stops naming the merges that this snapshot uses, or that were admitted long ago and never came. */
-    void forgetUsed(Snapshot snapshot) {
-        pending.removeIf(merge -> node.now() - merge.admittedAt > UNUSED_MILLIS
-                || snapshot.files().contains(merge.files.getFirst().file()));
+    /** The segment is in the index by now, or never will be, as when all its documents were deleted meanwhile. */
+    void onEnded(List<IndexFile> segment) {
+        for (Merge merge : pending) {
+            if (segment.contains(merge.files.getFirst().file())) merge.stage = Stage.ENDED;
+        }
+    }
+
+    /** Whether only a capture can tell what became of a merge. */
+    boolean awaitsCapture() {
+        return pending.stream().anyMatch(merge -> merge.stage == Stage.ENDED);
+    }
+
+    void onCaptureBegins() {
+        for (Merge merge : pending) {
+            if (merge.stage == Stage.ENDED) merge.stage = Stage.BEFORE_CAPTURE;
+        }
+    }
+
+    /** Stops naming the merges that the latest capture uses, or would have if they had come to anything. */
+    void forgetSettled(Snapshot latest) {
+        pending.removeIf(merge -> merge.stage == Stage.BEFORE_CAPTURE
+                || latest.files().contains(merge.files.getFirst().file()));
     }
 
     List<List<StoredFile>> pending() {
@@ -93,23 +122,21 @@ final class MergesAhead {
     }
 
     /**
-     * Waiting costs only a few more segments, while a replica that is left behind stalls, so it waits generously. A
-     * replica that stops serving meanwhile is still waited for, or a short outage of the store would release the merge
+     * A replica that stops serving meanwhile is still waited for, or a short outage of the store would release the merge
      * to no replica at all, and none could serve until it had fetched it.
      */
-    private void awaitReplicas(String key, Set<String> healthyAtStart) {
-        Set<String> onceHealthy = new TreeSet<>(healthyAtStart);
-        long start = node.now();
-        long deadline = start + LONGEST_WAIT_MILLIS;
-        while (wanted.getAsBoolean() && node.now() < deadline) {
+    private MergeWait.Verdict awaitReplicas(String key, Set<String> onceHealthy) {
+        MergeWait wait = new MergeWait();
+        while (wanted.getAsBoolean()) {
             onceHealthy.addAll(roster.healthyReplicas(node.name(), node.now()));
-            List<String> awaited = onceHealthy.stream().filter(roster::isListed).toList();
-            long ready = awaited.stream()
-                    .filter(replica -> roster.hasMerge(replica, key))
-                    .count();
-            if (ready == awaited.size()) return;
-            if (ready > 0) deadline = Math.min(deadline, node.now() + (node.now() - start) + STRAGGLER_MILLIS);
+            Map<String, MergeReport> reports = new TreeMap<>();
+            onceHealthy.stream()
+                    .filter(roster::isListed)
+                    .forEach(replica -> reports.put(replica, roster.merge(replica, key)));
+            MergeWait.Verdict verdict = wait.judge(reports, node.now());
+            if (verdict != MergeWait.Verdict.WAIT) return verdict;
             node.fibers().sleep(POLL_MILLIS);
         }
+        throw new CancellationException("the tenure has ended");
     }
 }

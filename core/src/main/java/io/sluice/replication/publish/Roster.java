@@ -3,6 +3,7 @@ package io.sluice.replication.publish;
 import io.sluice.format.Owner;
 import io.sluice.id.CheckpointId;
 import io.sluice.replication.message.CopyReport;
+import io.sluice.replication.message.MergeReport;
 import io.sluice.shard.Freshness;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A shard's copies, as its writer knows them. A copy may serve only on the strength of a head that lists it, so the
@@ -131,9 +133,14 @@ final class Roster {
         return listed.contains(node);
     }
 
-    boolean hasMerge(String node, String key) {
+    /** What the node last said of a pending merge. */
+    MergeReport merge(String node, String key) {
         Heard last = heard.get(node);
-        return last != null && last.report().mergesReady().contains(key);
+        return Stream.ofNullable(last)
+                .flatMap(it -> it.report().merges().stream())
+                .filter(merge -> merge.key().equals(key))
+                .findFirst()
+                .orElse(new MergeReport(key, MergeReport.State.FETCHING, 0));
     }
 
     private boolean heardWithin(String node, long millis, long now) {

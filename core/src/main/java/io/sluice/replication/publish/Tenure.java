@@ -102,7 +102,9 @@ public final class Tenure {
         long asked = refreshesAsked;
         boolean forced = asked > refreshesDone;
         boolean refresh = forced || node.now() >= due || writer.log().isPinnedBy(shard);
-        boolean changed = primary.changed() || writer.log().mark(shard) != null;
+        boolean changed = primary.changed()
+                || writer.log().mark(shard) != null
+                || checkpoints.merges().awaitsCapture();
         if (refresh && changed) {
             publishChanges(primary);
         } else {
@@ -137,6 +139,7 @@ public final class Tenure {
         writer.packer().expect(this);
         // Taken first: a record appended from here on makes a new mark, whether or not the capture has it.
         capturedFrom = writer.log().takeMark(shard);
+        checkpoints.merges().onCaptureBegins();
         PinnedCapture previous = capture;
         capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
         if (previous != null) previous.release();

@@ -46,6 +46,12 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
     }
 
     @Override
+    public void onMergeEnded(List<IndexFile> segment) {
+        MergesAhead merges = tenure.checkpoints().merges();
+        if (!merges.isSmall(segment)) fibers.start(() -> merges.onEnded(segment));
+    }
+
+    @Override
     public void fail(Throwable cause) {
         fibers.start(() -> writer.fail(tenure, cause));
     }

@@ -146,6 +146,7 @@ final class FakeReplication {
                 SHARD_BYTES,
                 0,
                 bytesFetched,
+                bytesFetched,
                 diskFailed ? "no space left" : null);
     }
 }

@@ -3,6 +3,7 @@ package io.sluice.index.folder;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +62,8 @@ public final class FileAudit {
     private void verify(WholeFile file, Duration pause) throws IOException {
         file.needsChecksum = false;
         FileStamp stamp = FileStamp.of(file.path);
-        if (!WholeFile.matches(file.path, file.file, pause)) throw new IOException("wrong length or checksum");
+        if (!WholeFile.matches(file.path, file.file, _ -> LockSupport.parkNanos(pause.toNanos())))
+            throw new IOException("wrong length or checksum");
         if (!stamp.equals(file.stamp)) file.recorded = false;
         file.stamp = stamp;
     }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ public final class FileIntake {
     private final Map<String, Activity> busy = new HashMap<>();
     /** Where unfinished downloads stopped, so that going on needs no second read of the bytes so far. */
     private final Map<String, Progress> paused = new HashMap<>();
+
+    private final AtomicLong bytesChecked = new AtomicLong();
 
     private enum Activity {
         CHECK,
@@ -53,6 +56,10 @@ public final class FileIntake {
         }
     }
 
+    public long bytesChecked() {
+        return bytesChecked.get();
+    }
+
     private void checkLeftover(IndexFile file) throws IOException {
         Path path = folder.pathOf(file.name());
         try {
@@ -75,7 +82,7 @@ public final class FileIntake {
             trusted.needsChecksum = true;
             return true;
         }
-        boolean right = WholeFile.matches(path, file);
+        boolean right = WholeFile.matches(path, file, bytesChecked::addAndGet);
         if (right) folder.markWhole(file);
         return right;
     }
@@ -97,7 +104,9 @@ public final class FileIntake {
                 return new Receiving(channel, file, earlier.stripes());
             }
             return new Receiving(
-                    channel, file, StripeProgress.load(folder.pathOf(file.name()), channel, file, stripes));
+                    channel,
+                    file,
+                    StripeProgress.load(folder.pathOf(file.name()), channel, file, stripes, bytesChecked::addAndGet));
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(channel);
             release(file.name());

@@ -81,6 +81,20 @@ public final class ShardFolder {
         return Optional.of(Long.toString(groupedFiles.getAndIncrement() / FILES_PER_GROUP));
     }
 
+    /** Its name, which is its shard's. */
+    @Override
+    public String toString() {
+        return String.valueOf(path.getFileName());
+    }
+
+    long freeBytes() {
+        return path.toFile().getUsableSpace();
+    }
+
+    long totalBytes() {
+        return path.toFile().getTotalSpace();
+    }
+
     Path pathOf(String name) {
         return path.resolve(name);
     }

@@ -7,10 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -35,7 +35,8 @@ final class StripeProgress {
     }
 
     /** Takes up what the disk holds. Nothing here is trusted, since the checksum covers the bytes as they are now. */
-    static List<StripeProgress> load(Path path, FileChannel channel, IndexFile file, int count) throws IOException {
+    static List<StripeProgress> load(Path path, FileChannel channel, IndexFile file, int count, IntConsumer onRead)
+            throws IOException {
         Path recordPath = recordOf(path);
         boolean hasHoles = Files.exists(recordPath);
         if (channel.size() > file.length() || (hasHoles && Files.size(recordPath) != (long) count * Long.BYTES)) {
@@ -50,8 +51,8 @@ final class StripeProgress {
             long end = file.length() * (i + 1) / count;
             long reached = record == null ? size : Math.min(size, record.getLong());
             long position = Math.clamp(reached, start, end);
-            stripes.add(new StripeProgress(
-                    start, end, position, WholeFile.checksumOf(channel, start, position, Duration.ZERO)));
+            stripes.add(
+                    new StripeProgress(start, end, position, WholeFile.checksumOf(channel, start, position, onRead)));
         }
         return stripes;
     }

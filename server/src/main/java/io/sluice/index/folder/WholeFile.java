@@ -6,8 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /** A local file that has the bytes its {@link IndexFile} describes, and what the audit still owes it. */
@@ -30,26 +29,26 @@ public final class WholeFile {
 
     /** Reads the whole file. */
     static boolean matches(Path path, IndexFile file) throws IOException {
-        return matches(path, file, Duration.ZERO);
+        return matches(path, file, _ -> {});
     }
 
-    /** Reads the whole file, with a pause after each 256 KiB. */
-    static boolean matches(Path path, IndexFile file, Duration pause) throws IOException {
+    /** Reads the whole file. {@code onRead} is told the size of each piece, and may pause. */
+    static boolean matches(Path path, IndexFile file, IntConsumer onRead) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             return channel.size() == file.length()
-                    && (int) checksumOf(channel, 0, file.length(), pause).getValue() == file.checksum();
+                    && (int) checksumOf(channel, 0, file.length(), onRead).getValue() == file.checksum();
         }
     }
 
     /** The running checksum of a range of a file. */
-    static CRC32C checksumOf(FileChannel channel, long start, long end, Duration pause) throws IOException {
+    static CRC32C checksumOf(FileChannel channel, long start, long end, IntConsumer onRead) throws IOException {
         CRC32C checksum = new CRC32C();
         ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(end - start, CHECKSUM_BUFFER_BYTES));
         for (long position = start; position < end; position += buffer.limit()) {
             buffer.clear().limit((int) Math.min(buffer.capacity(), end - position));
             if (channel.read(buffer, position) < 0) throw new EOFException("the file shrank while it was checked");
             checksum.update(buffer.flip());
-            LockSupport.parkNanos(pause.toNanos());
+            onRead.accept(buffer.limit());
         }
         return checksum;
     }

@@ -29,9 +29,12 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReaderWarmer {
     private static final Logger LOG = LoggerFactory.getLogger(ShardMerges.class);
+    private static final long CHECK_ROOM_EVERY_BYTES = 4 << 20;
     private static final ThreadLocal<Job> RUNNING_HERE = new ThreadLocal<>();
 
     private final ShardWriter.Home home;
+    private final WriterDirectory directory;
+    private final MergeRoom room;
     private final PrimaryLink link;
     private final Consumer<Throwable> onFailure;
     private final Set<Job> jobs = new HashSet<>();
@@ -40,8 +43,15 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private long total;
     private long dropped;
 
-    ShardMerges(ShardWriter.Home home, PrimaryLink link, Consumer<Throwable> onFailure) {
+    ShardMerges(
+            ShardWriter.Home home,
+            WriterDirectory directory,
+            MergeRoom room,
+            PrimaryLink link,
+            Consumer<Throwable> onFailure) {
         this.home = home;
+        this.directory = directory;
+        this.room = room;
         this.link = link;
         this.onFailure = onFailure;
     }
@@ -74,6 +84,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         for (String name : SegmentFiles.of(segment.getSegmentName()))
             files.add(home.folder().require(name).file);
         home.cores().offer(List.of(segment));
+        job.onWritten(files);
         beginHold(job);
         try {
             CompletableFuture.anyOf(link.admitMerge(files), job.merge.aborted).join();
@@ -129,10 +140,15 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         }
     }
 
-    private final class Job implements Runnable {
+    private final class Job implements Runnable, WriterDirectory.Merging {
         private final MergeSource source;
         private final WatchedMerge merge;
+        private final List<String> created = new ArrayList<>();
         private MergeLanes.@Nullable Ticket ticket;
+        private @Nullable Runnable giveRoomBack;
+        private @Nullable List<IndexFile> written;
+        private long bytesUnchecked;
+        private boolean outOfRoom;
 
         Job(MergeSource source, WatchedMerge merge) {
             this.source = source;
@@ -143,15 +159,55 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         public void run() {
             RUNNING_HERE.set(this);
             try {
-                source.merge(merge);
+                if (!merge.isAborted()) giveRoomBack = room.claim(merge);
+                if (giveRoomBack == null) merge.setAborted();
+                directory.merge(this, () -> source.merge(merge));
+                // Lucene leaves the files of a merge that was aborted halfway until the writer closes.
+                if (outOfRoom) created.forEach(directory::deleteFile);
+                if (written != null) link.onMergeEnded(written);
                 merge(source, MergeTrigger.MERGE_FINISHED);
             } catch (IOException | RuntimeException | Error e) {
                 merge.setAborted();
                 onFailure.accept(e);
             } finally {
                 RUNNING_HERE.remove();
+                giveRoomBack();
                 finish(this);
             }
+        }
+
+        void onWritten(List<IndexFile> files) {
+            written = files;
+            room.onWritten(merge);
+            giveRoomBack();
+        }
+
+        private void giveRoomBack() {
+            if (giveRoomBack != null) giveRoomBack.run();
+            giveRoomBack = null;
+        }
+
+        @Override
+        public void beforeCreating(String name) {
+            if (written == null) created.add(name);
+        }
+
+        @Override
+        public void beforeWriting(int bytes) throws IOException {
+            bytesUnchecked += bytes;
+            if (bytesUnchecked < CHECK_ROOM_EVERY_BYTES) return;
+            bytesUnchecked = 0;
+            room.requireMargin(merge);
+        }
+
+        /** Any other exception would close the writer, though no file that it uses is harmed. */
+        @Override
+        public IOException onWriteFailed(IOException cause) {
+            if (written != null) return cause;
+            if (!merge.isAborted()) room.onWriteFailed(merge, cause);
+            outOfRoom = true;
+            merge.setAborted();
+            return new MergePolicy.MergeAbortedException(String.valueOf(cause.getMessage()));
         }
     }
 }

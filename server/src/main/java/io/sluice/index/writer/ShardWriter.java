@@ -4,6 +4,7 @@ import io.sluice.index.codec.SluiceCodec;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocument;
+import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.ShardFolder;
@@ -40,6 +41,7 @@ public final class ShardWriter implements Closeable {
     private final Home home;
     private final PrimaryLink link;
     private final WriterDirectory directory;
+    private final MergeRoom room;
     private final ShardMerges merges;
     private final DeleteTracker deletes;
     private final MarkerFiles markerFiles;
@@ -60,7 +62,12 @@ public final class ShardWriter implements Closeable {
 
     /** What a writer shares with its storage. */
     public record Home(
-            ShardFolder folder, SegmentCores cores, FileAudit audit, MergeLanes mergeLanes, long maxSegmentBytes) {}
+            ShardFolder folder,
+            SegmentCores cores,
+            FileAudit audit,
+            MergeLanes mergeLanes,
+            DiskRoom room,
+            long maxSegmentBytes) {}
 
     /** Everything written before it was taken. Its files stay readable until it is released. */
     public record Capture(List<IndexFile> files, byte[] readerState, Runnable release) {}
@@ -70,7 +77,8 @@ public final class ShardWriter implements Closeable {
         this.home = home;
         this.link = link;
         this.directory = new WriterDirectory(home.folder());
-        this.merges = new ShardMerges(home, link, this::fail);
+        this.room = new MergeRoom(home.room(), home.folder(), this::planMerges);
+        this.merges = new ShardMerges(home, directory, room, link, this::fail);
         this.deletes = new DeleteTracker(directory, term, base.segments());
         this.markerFiles = new MarkerFiles(directory, term);
         IndexWriter opened = null;
@@ -97,7 +105,7 @@ public final class ShardWriter implements Closeable {
                 .setIndexSort(MetadataFields.ORDER)
                 .setUseCompoundFile(true)
                 .setRAMBufferSizeMB(RAM_BUFFER_MB)
-                .setMergePolicy(ShardMerges.policy(home.maxSegmentBytes()))
+                .setMergePolicy(room.filter(ShardMerges.policy(home.maxSegmentBytes())))
                 .setMergeScheduler(merges)
                 .setMaxFullFlushMergeWaitMillis(0);
         // Or a write that comes during a flush could be handed that flush.
@@ -240,22 +248,27 @@ public final class ShardWriter implements Closeable {
 
     /** Returns once the segments so far are merged into at most this many, and admitted. Other calls go on meanwhile. */
     public void forceMerge(int maxSegments) throws IOException {
-        long dropped = merges.stats().dropped();
-        change(() -> writer.forceMerge(maxSegments, true));
-        finishForcedMerge(dropped);
+        mergeNow(() -> writer.forceMerge(maxSegments, true));
     }
 
     /** Like {@link #forceMerge}, for the segments that have over a tenth of their documents deleted. */
     public void expungeDeletes() throws IOException {
-        long dropped = merges.stats().dropped();
-        change(() -> writer.forceMergeDeletes(true));
-        finishForcedMerge(dropped);
+        mergeNow(() -> writer.forceMergeDeletes(true));
     }
 
-    private void finishForcedMerge(long droppedBefore) throws IOException {
+    private void mergeNow(IORunnable merge) throws IOException {
+        long droppedBefore = merges.stats().dropped();
+        long refusalsBefore = room.refusals();
+        try {
+            change(merge);
+        } catch (IOException e) {
+            if (!ended.get()) room.requireNoRefusalSince(refusalsBefore);
+            throw e;
+        }
         ensureOpen();
         // Lucene can wake the caller a moment before it reports the merge's success.
         mergedSinceCapture = true;
+        room.requireNoRefusalSince(refusalsBefore);
         if (merges.stats().dropped() > droppedBefore) {
             throw new IOException("a merged segment could not be stored, so the merge was dropped");
         }
@@ -263,6 +276,14 @@ public final class ShardWriter implements Closeable {
 
     public MarkerFiles markerFiles() {
         return markerFiles;
+    }
+
+    private void planMerges() {
+        try {
+            writer.maybeMerge();
+        } catch (IOException | RuntimeException e) {
+            fail(e);
+        }
     }
 
     public MergeStats mergeStats() {
@@ -288,6 +309,7 @@ public final class ShardWriter implements Closeable {
         // In this order: Lucene passes over a failed write only in a merge that is marked as aborted.
         merges.cancel();
         directory.abandon();
+        room.close();
     }
 
     /** Abandons merges, and drops every file that no capture, reader or {@code keepOnly} holds. */

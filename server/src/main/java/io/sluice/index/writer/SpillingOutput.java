@@ -74,9 +74,10 @@ final class SpillingOutput extends IndexOutput {
     }
 
     private void spill() throws IOException {
-        directory.ensureWritable();
-        if (channel == null) channel = directory.createOnDisk(getName());
-        FileWrites.writeFully(channel, spilled, buffer, 0, buffered);
+        directory.write(buffered, () -> {
+            if (channel == null) channel = directory.createOnDisk(getName());
+            FileWrites.writeFully(channel, spilled, buffer, 0, buffered);
+        });
         updateLuceneChecksum();
         fileChecksum.update(buffer, 0, buffered);
         spilled += buffered;

@@ -30,6 +30,18 @@ import org.apache.lucene.util.IORunnable;
 final class WriterDirectory extends FolderDirectory {
     private static final ScopedValue<Runnable> BEFORE_CREATING = ScopedValue.newInstance();
 
+    private static final ScopedValue<Merging> MERGING = ScopedValue.newInstance();
+
+    /** Hears of the files of one merge. */
+    interface Merging {
+        void beforeCreating(String name);
+
+        void beforeWriting(int bytes) throws IOException;
+
+        /** Returns what to throw instead. */
+        IOException onWriteFailed(IOException cause);
+    }
+
     private final Set<String> pinned = ConcurrentHashMap.newKeySet();
     private final Map<String, byte[]> inMemory = new ConcurrentHashMap<>();
     private final AtomicLong nextTemporary = new AtomicLong();
@@ -47,6 +59,14 @@ final class WriterDirectory extends FolderDirectory {
         });
     }
 
+    /** Runs a merge on this thread. */
+    void merge(Merging listener, IORunnable work) throws IOException {
+        ScopedValue.where(MERGING, listener).call(() -> {
+            work.run();
+            return true;
+        });
+    }
+
     /** Makes a file of the folder one of the writer's. */
     void adopt(String name) {
         if (pinned.add(name)) folder.pin(name);
@@ -57,8 +77,19 @@ final class WriterDirectory extends FolderDirectory {
         abandoned = true;
     }
 
-    void ensureWritable() throws IOException {
+    /** Every write to the disk goes through here. */
+    void write(int bytes, IORunnable write) throws IOException {
         if (abandoned) throw new MergePolicy.MergeAbortedException("the writer is closing");
+        if (!MERGING.isBound()) {
+            write.run();
+            return;
+        }
+        try {
+            MERGING.get().beforeWriting(bytes);
+            write.run();
+        } catch (IOException e) {
+            throw MERGING.get().onWriteFailed(e);
+        }
     }
 
     FileChannel createOnDisk(String name) throws IOException {
@@ -96,6 +127,7 @@ final class WriterDirectory extends FolderDirectory {
     public IndexOutput createOutput(String name, IOContext context) throws IOException {
         if (BEFORE_CREATING.isBound()) BEFORE_CREATING.get().run();
         if (pinned.contains(name) || inMemory.containsKey(name)) throw new FileAlreadyExistsException(name);
+        if (MERGING.isBound()) MERGING.get().beforeCreating(name);
         return new SpillingOutput(this, name);
     }
 

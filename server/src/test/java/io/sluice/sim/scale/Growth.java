@@ -83,6 +83,18 @@ final class Growth {
         });
     }
 
+    /** A zone comes back with empty disks. It ends when every copy has caught up. */
+    Step replaceZone() {
+        loseZone(5);
+        cluster.wipeDisks();
+        return regainZone();
+    }
+
+    /** How often the planner has taken a copy from a node while it was loading. */
+    int copiesDropped() {
+        return cluster.copiesDropped();
+    }
+
     /** Stops the traffic, and measures once cleanup has had time to finish. */
     Step idle() {
         sellers.setWriting(false);

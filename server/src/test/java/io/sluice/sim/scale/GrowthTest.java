@@ -56,6 +56,16 @@ final class GrowthTest {
         assertThat(growth.placement()).isEqualTo(before);
     }
 
+    /** Each node needs minutes for its copies, and gives all its streams to one at a time. */
+    @Test
+    void copiesThatWaitTheirTurnToLoadAreNotDropped() {
+        Growth growth = started(new Shape(8, 10, GROUP.updates(), 2 * GROUP.cap(), 0.5));
+        growth.mergeWave();
+        Step wiped = growth.replaceZone();
+        assertThat(wiped.seconds()).isGreaterThan(200);
+        assertThat(growth.copiesDropped()).isZero();
+    }
+
     private static Growth started(Shape shape) {
         Growth growth = new Growth(shape, 1);
         growth.start();

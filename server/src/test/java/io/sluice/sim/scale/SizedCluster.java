@@ -39,6 +39,7 @@ final class SizedCluster {
     private Consumer<ShardId> onServe = _ -> {};
     private Planner planner;
     private long epoch;
+    private int copiesDropped;
 
     SizedCluster(Site site) {
         this.site = site;
@@ -80,6 +81,10 @@ final class SizedCluster {
     void stopAll() {
         cutPower(_ -> true);
         planner = newPlanner();
+    }
+
+    int copiesDropped() {
+        return copiesDropped;
     }
 
     void wipeDisks() {
@@ -155,6 +160,10 @@ final class SizedCluster {
         LayoutDelta delta = planner.plan(world.now());
         if (delta == null) return;
         Layout layout = planner.layout();
+        before.shards()
+                .forEach((shard, was) -> copiesDropped += (int) was.loading().stream()
+                        .filter(node -> !layout.shards().get(shard).copies().contains(node))
+                        .count());
         Set<String> concerned = delta.concerns(before).collect(Collectors.toSet());
         running.forEach((name, node) -> node.fibers.deliver(
                 concerned.contains(name) ? 2 : world.random().nextLong(SPREAD_MILLIS), () -> node.view.accept(layout)));

@@ -125,6 +125,7 @@ final class SizedPrimary implements Primary {
             sources.forEach(merging::remove);
             segments.removeAll(sources);
             segments.add(merged);
+            link.onMergeEnded(List.of(merged));
             changed = true;
         });
     }

@@ -105,7 +105,7 @@ class ClusterHealthTest {
                 0,
                 0,
                 List.of(),
-                List.of(new CopyStatus(SHARD, APPLIED, APPLIED, serving, 0, 0, 0, 0, 0, null)),
+                List.of(new CopyStatus(SHARD, APPLIED, APPLIED, serving, 0, 0, 0, 0, 0, 0, null)),
                 List.of(),
                 NodeLoad.idle(NodeLoad.WARM),
                 List.of());
