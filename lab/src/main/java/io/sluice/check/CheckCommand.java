@@ -140,7 +140,7 @@ public final class CheckCommand implements Callable<Integer> {
         List<Event> events = rig.storeEvents();
         return events.stream()
                         .noneMatch(event -> event instanceof Event.Stored stored
-                                && !stored.isProbe()
+                                && !stored.probesTheStore()
                                 && stored.time() > restingSince)
                 && Judge.garbage(events, limits).isEmpty()
                 && rig.unfinishedUploads() == 0;

@@ -180,7 +180,7 @@ public sealed interface Event {
         String key();
 
         /** Nodes go on testing the store, however quiet they are. */
-        default boolean isProbe() {
+        default boolean probesTheStore() {
             return key().startsWith("probes/");
         }
     }

@@ -81,7 +81,7 @@ final class Bucket {
                         timeline.published.lastEntry().getValue().manifest().keys()));
         used.addAll(newestDefinitions());
         return objects.values().stream()
-                .filter(object -> !isPermanent(object) && !object.isProbe() && !used.contains(object.key()))
+                .filter(object -> !isPermanent(object) && !object.probesTheStore() && !used.contains(object.key()))
                 .map(Stored::key)
                 .toList();
     }
