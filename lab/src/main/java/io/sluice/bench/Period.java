@@ -103,6 +103,7 @@ final class Period {
                 .put("replicas", shape.replicas())
                 .put("refresh_ms", shape.refreshMillis())
                 .put("updates", rates.updates)
+                .put("repricing", options.repricing)
                 .put("searches", rates.searches)
                 .put("added_catalog_searches", options.addedCatalogSearches(rates.searches))
                 .put("aimed_searches", options.aimedSearches)
@@ -132,6 +133,10 @@ final class Period {
                         share * rates.updates / UpdateStream.MEAN_BULK_SIZE,
                         due -> track(bench.updateLane.send(bench.updates.nextBulk(), due, meter))),
                 due -> track(bench.updateLane.send(bench.updates.nextBulkOnHotShard(), due, meter))));
+        pacers.add(pacer(
+                bench.updateLoop,
+                share * options.repricing / UpdateStream.FEED_SIZE,
+                due -> track(bench.updateLane.send(bench.updates.nextRepricing(), due, meter))));
         double searches = share * rates.searches;
         double peak = searches
                 * options.bursts.stream()

@@ -70,6 +70,9 @@ final class TrafficOptions {
     @Nullable
     Double updates;
 
+    @Option(names = "--repricing", description = "More updates per second: feeds of new prices and stock counts.")
+    double repricing;
+
     @Option(names = "--searches", description = "Searches per second.")
     @Nullable
     Double searches;
@@ -157,6 +160,7 @@ final class TrafficOptions {
         require(
                 ageingUpdates >= 0 && threads >= 0 && threads <= 256,
                 "--age cannot be negative, and --threads is from 0 to 256");
+        require(repricing >= 0 && repricing <= 1e7, "--repricing must be from 0 to 10,000,000");
         require(refresh.isPositive(), "--refresh must be above 0");
         require(
                 duration.toSeconds() >= 1 && duration.toMillisPart() == 0 && warmUp.toMillisPart() == 0,

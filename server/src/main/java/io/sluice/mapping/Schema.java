@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
+import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an index's mapping, compiled. Immutable. Whatever is wrong with a mapping is a 400. */
@@ -30,6 +31,7 @@ public final class Schema {
     private final Map<String, MappedField> fields;
     private final Map<String, MappedField> metadataFields;
     private final Map<String, List<String>> copySources = new HashMap<>();
+    private final Shapes shapes = new Shapes(this);
 
     private Schema(IndexRules rules, ObjectNode expanded) {
         var compiler = new MappingCompiler(rules);
@@ -111,6 +113,10 @@ public final class Schema {
                 .toList();
     }
 
+    boolean isCopiedTo(MappedField field) {
+        return copySources.containsKey(field.name());
+    }
+
     /** Whether the name is one of a document's metadata fields, which a mapping cannot define. */
     public static boolean isReserved(String name) {
         return MappingCompiler.RESERVED.contains(name);
@@ -120,6 +126,11 @@ public final class Schema {
     public void refuseOtherMetadata(String name, String use) {
         if (isReserved(name) && field(name) == null)
             throw SluiceException.illegalArgument(use + " does not support the metadata field [" + name + "]");
+    }
+
+    /** Equal under two schemas only if they index a document alike. The fields are those that this one made of it. */
+    public long shapeOf(List<IndexableField> made) {
+        return shapes.of(made);
     }
 
     public boolean routingRequired() {

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /** Stands in for replication: holds published files, and brings a storage to a snapshot. */
-final class Bucket {
+public final class Bucket {
     private final Map<String, byte[]> files = new ConcurrentHashMap<>();
     private final AtomicLong bytesFetched = new AtomicLong();
 
@@ -38,7 +38,7 @@ final class Bucket {
         return new Snapshot(capture.files(), capture.readerState(), new byte[0], 0, 0);
     }
 
-    void upload(LuceneStorage storage, IndexFile file) throws IOException {
+    public void upload(LuceneStorage storage, IndexFile file) throws IOException {
         if (!files.containsKey(file.name())) {
             try (InputStream in = storage.read(file, 0, file.length())) {
                 files.put(file.name(), in.readAllBytes());
@@ -74,7 +74,7 @@ final class Bucket {
         }
     }
 
-    void follow(LuceneStorage storage, CheckpointId id, Snapshot snapshot) throws IOException {
+    public void follow(LuceneStorage storage, CheckpointId id, Snapshot snapshot) throws IOException {
         fetch(storage, snapshot.files());
         storage.serve(id, snapshot);
         storage.keepOnly(namesOf(snapshot.files()));

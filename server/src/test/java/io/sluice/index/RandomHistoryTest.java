@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 
 /**
  * Three nodes and one shard through a seeded history. The hard cases: copies that skip checkpoints, deletes on both
- * sides of a bitmap, a primary deposed with captures that nobody published, a shard that returns to an earlier node,
+ * sides of a bitmap, amendments on both sides of a merge, a primary deposed with captures that nobody published, a shard that returns to an earlier node,
  * and restarts on damaged disks. The seed fixes the operations; when merges finish still varies.
  */
 class RandomHistoryTest {
@@ -119,8 +119,12 @@ class RandomHistoryTest {
             if (random.nextInt(8) == 0) {
                 writer.delete(id);
                 written.remove(id);
+            } else if (written.containsKey(id) && random.nextBoolean()) {
+                Shards.amend(writer, id, ++version);
+                written.put(id, written.get(id).replaceFirst("[0-9]+", "" + version));
             } else {
-                String source = ++version + (" w" + Long.toHexString(random.nextLong())).repeat(random.nextInt(8));
+                String source = "{\"version\": %d, \"text\": \"%s\"}"
+                        .formatted(++version, (" w" + Long.toHexString(random.nextLong())).repeat(random.nextInt(8)));
                 Shards.put(writer, id, version, source);
                 written.put(id, source);
             }

@@ -2,6 +2,7 @@ package io.sluice.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.index.document.Amendment;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.index.folder.FileRecords;
@@ -47,6 +48,12 @@ final class Shards {
                 new TextField("text", source, Field.Store.NO), new LongField("version", version, Field.Store.NO));
         String routing = version % 5 == 0 ? null : "seller" + version % 7;
         writer.put(id, routing, version, version, 1, source.getBytes(StandardCharsets.UTF_8), fields, false);
+    }
+
+    /** For a document whose source is JSON with a {@code version}. */
+    static void amend(ShardWriter writer, String id, long version) throws IOException {
+        var edit = new Amendment.Edit("version", version, Long.toString(version), false);
+        writer.amend(id, null, new Amendment(version, version, 1, List.of(edit)));
     }
 
     static IndexFile describe(String name, byte[] content) {

@@ -66,6 +66,7 @@ class RandomSearchTest {
                     if (random.nextInt(3) == 0) rig.shards.get(id % SHARDS).delete("" + id);
                     else rig.shards.get(id % SHARDS).put("" + id, item());
                 }
+                amendSome();
             }
         }
     }
@@ -99,6 +100,7 @@ class RandomSearchTest {
                     int id = random.nextInt(ITEMS);
                     rig.shards.get(id % SHARDS).put("" + id, item());
                 }
+                amendSome();
                 rig.publish();
                 for (String range : List.of("'price':{'lte':30}", "'weight':{'gt':1}", "'sizes':{'gte':4}")) {
                     check("{'bool':{'must':%s,'filter':{'range':{%s}}}}".formatted(query(1), range));
@@ -414,6 +416,16 @@ class RandomSearchTest {
 
     private static LongStream sizes(Match match) {
         return match.values("sizes").stream().mapToLong(JsonNode::asLong);
+    }
+
+    private void amendSome() throws IOException {
+        for (int change = 0; change < 600; change++) {
+            int id = random.nextInt(ITEMS);
+            ObjectNode changes = random.nextInt(4) == 0
+                    ? Json.object().put("sold", random.nextBoolean())
+                    : Json.object().put("price", random.nextInt(440) / 4.0);
+            rig.shards.get(id % SHARDS).amend("" + id, changes.toString());
+        }
     }
 
     private String item() {

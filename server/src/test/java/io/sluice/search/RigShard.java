@@ -4,9 +4,13 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
+import io.sluice.index.document.Amendment;
+import io.sluice.index.document.StoredDocument;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.json.RawJson;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.SourceEdits;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.IndexFile;
@@ -15,6 +19,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.DirectoryReader;
@@ -25,6 +34,7 @@ final class RigShard implements Closeable {
     private final ShardWriter writer;
     private final Schema schema;
     private final AtomicInteger openViews = new AtomicInteger();
+    private final Set<String> unpublished = new HashSet<>();
     private long seqNo = -1;
     private long checkpoint;
 
@@ -41,7 +51,21 @@ final class RigShard implements Closeable {
     long put(String id, String json) throws IOException {
         byte[] source = json.getBytes(StandardCharsets.UTF_8);
         writer.put(id, null, 1, ++seqNo, 1, source, DocumentParser.parseLenient(schema, id, source), false);
+        unpublished.add(id);
         return seqNo;
+    }
+
+    /** Changes some top-level values of a published document in place. It does nothing if they cannot be amended. */
+    void amend(String id, String changes) throws IOException {
+        StoredDocument old = writer.lookup(id, true);
+        if (old == null || unpublished.contains(id)) return;
+        Map<String, RawJson> members = RawJson.of(old.source()).members();
+        Map<String, RawJson> next = new LinkedHashMap<>(members);
+        next.putAll(RawJson.of(changes).members());
+        List<Amendment.Edit> edits = SourceEdits.between(members, next, schema, true);
+        if (edits == null) return;
+        writer.amend(id, null, new Amendment(old.version() + 1, ++seqNo, 1, edits));
+        unpublished.add(id);
     }
 
     void delete(String id) throws IOException {
@@ -55,6 +79,7 @@ final class RigShard implements Closeable {
 
     void publish() throws IOException {
         ShardWriter.Capture capture = writer.capture();
+        unpublished.clear();
         storage.serve(
                 new CheckpointId(1, ++checkpoint),
                 new Snapshot(capture.files(), capture.readerState(), new byte[0], seqNo, 1));

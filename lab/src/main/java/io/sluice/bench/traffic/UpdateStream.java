@@ -73,6 +73,17 @@ public final class UpdateStream {
         return mixed(seller -> market.shardOfSeller(seller) == market.hotShard());
     }
 
+    /** A feed of new prices and stock counts for neighbouring items. Every item is as likely to be in it. */
+    public List<Write> nextRepricing() {
+        List<Write> writes = new ArrayList<>(FEED_SIZE);
+        for (int position = random.nextInt(blocks * LASTING_PER_BLOCK); writes.size() < FEED_SIZE; position++) {
+            int item = item(position / LASTING_PER_BLOCK % blocks, position % LASTING_PER_BLOCK);
+            if (!market.isQuiet(market.sellerOf(item)))
+                writes.add(issue(item, random.nextBoolean() ? Write.Kind.PRICE : Write.Kind.STOCK));
+        }
+        return writes;
+    }
+
     /** False only for a write of this run and part that was never drawn. */
     public boolean mayHaveBeenWritten(Write write) {
         return write.run() != run

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.LeafReader;
@@ -28,6 +30,9 @@ public final class Amendments {
     /** Empty until there is a row. */
     private final Page[] pages;
 
+    /** Each page's last sequence number, so that finding the newest rows reads few pages. */
+    private final long[] pageSeqNos;
+
     private final BitSet fields;
     private final int count;
     private final long lastSeqNo;
@@ -37,12 +42,13 @@ public final class Amendments {
     /** @param orders for each field the order that was made last, from which the next is derived */
     private record Segment(FieldInfos fields, int maxDoc, Map<String, AtomicReference<OrderedValues>> orders) {}
 
-    private Amendments(Segment segment, Page[] pages, BitSet fields, int count, long lastSeqNo, long heapBytes) {
+    private Amendments(Segment segment, Page[] pages, long[] pageSeqNos, BitSet fields, int count, long heapBytes) {
         this.segment = segment;
         this.pages = pages;
         this.fields = fields;
         this.count = count;
-        this.lastSeqNo = lastSeqNo;
+        this.pageSeqNos = pageSeqNos;
+        this.lastSeqNo = Arrays.stream(pageSeqNos).max().orElse(-1);
         this.heapBytes = heapBytes;
     }
 
@@ -56,7 +62,7 @@ public final class Amendments {
     }
 
     private static Amendments none(Segment segment) {
-        return new Amendments(segment, new Page[0], new BitSet(0), 0, -1, 0);
+        return new Amendments(segment, new Page[0], new long[0], new BitSet(0), 0, 0);
     }
 
     public boolean isEmpty() {
@@ -97,7 +103,7 @@ public final class Amendments {
     }
 
     public @Nullable Row row(int doc) {
-        return isEmpty() ? null : pages[doc >>> PAGE_SHIFT].find(doc);
+        return has(doc) ? pages[doc >>> PAGE_SHIFT].row(doc) : null;
     }
 
     public @Nullable Amendment find(int doc) {
@@ -112,10 +118,22 @@ public final class Amendments {
     /** The rows in a range of sequence numbers, in the order of their documents. */
     public List<Row> rowsBetween(long afterSeqNo, long throughSeqNo) {
         List<Row> rows = new ArrayList<>();
-        if (afterSeqNo >= lastSeqNo) return rows;
-        for (int page = 0; page < pages.length; page++)
-            pages[page].addRowsBetween(afterSeqNo, throughSeqNo, page << PAGE_SHIFT, rows);
+        forEachBetween(afterSeqNo, throughSeqNo, doc -> rows.add(pages[doc >>> PAGE_SHIFT].row(doc)));
         return rows;
+    }
+
+    /** The documents, ascending, that were last amended after a sequence number. */
+    public int[] docsAfter(long seqNo) {
+        IntStream.Builder docs = IntStream.builder();
+        forEachBetween(seqNo, Long.MAX_VALUE, docs);
+        return docs.build().toArray();
+    }
+
+    private void forEachBetween(long afterSeqNo, long throughSeqNo, IntConsumer docs) {
+        for (int page = 0; page < pages.length; page++) {
+            if (pageSeqNos[page] > afterSeqNo)
+                pages[page].forEachBetween(afterSeqNo, throughSeqNo, page << PAGE_SHIFT, docs);
+        }
     }
 
     /** How many rows there are in each of the ranges that end at these ascending sequence numbers. */
@@ -146,7 +164,8 @@ public final class Amendments {
         Page[] next = Arrays.copyOf(pages, Math.ceilDiv(segment.maxDoc, PAGE_DOCS));
         Arrays.fill(next, pages.length, next.length, Page.EMPTY);
         int nextCount = count;
-        long last = lastSeqNo;
+        long[] nextSeqNos = Arrays.copyOf(pageSeqNos, next.length);
+        Arrays.fill(nextSeqNos, pages.length, next.length, -1);
         long bytes = heapBytes;
         for (int from = 0, to = 0; from < rows.size(); from = to) {
             int page = rows.get(from).doc() >>> PAGE_SHIFT;
@@ -155,9 +174,10 @@ public final class Amendments {
             next[page] = old.with(rows.subList(from, to));
             nextCount += next[page].size() - old.size();
             bytes += next[page].heapBytes() - old.heapBytes();
-            last = Math.max(last, next[page].lastSeqNo);
+            for (int i = from; i < to; i++)
+                nextSeqNos[page] = Math.max(nextSeqNos[page], rows.get(i).seqNo());
         }
-        return new Amendments(segment, next, fieldsWith(rows), nextCount, last, bytes);
+        return new Amendments(segment, next, nextSeqNos, fieldsWith(rows), nextCount, bytes);
     }
 
     private BitSet fieldsWith(List<Row> rows) {

@@ -8,18 +8,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
 
 /** The rows of 1,024 neighbouring documents, packed, so that the collector sees few objects. Immutable. */
 final class Page {
-    static final Page EMPTY = new Page(Column.EMPTY, new int[1], new byte[0], -1);
+    static final Page EMPTY = new Page(Column.EMPTY, new int[1], new byte[0]);
 
     private static final int OVERHEAD_BYTES = 450;
 
     /** A {@link Column}, whose ranks also number the rows. */
     final long[] seqNos;
 
-    final long lastSeqNo;
     /** Where each row starts, and the last one ends. */
     private final int[] starts;
 
@@ -27,11 +26,10 @@ final class Page {
     /** By field number. Most amended fields are never searched, so a column is made when it is first asked for. */
     private final Map<Integer, long[]> columns = new ConcurrentHashMap<>(2);
 
-    private Page(long[] seqNos, int[] starts, byte[] rows, long lastSeqNo) {
+    private Page(long[] seqNos, int[] starts, byte[] rows) {
         this.seqNos = seqNos;
         this.starts = starts;
         this.rows = rows;
-        this.lastSeqNo = lastSeqNo;
     }
 
     int size() {
@@ -43,22 +41,18 @@ final class Page {
         return this == EMPTY ? 0 : OVERHEAD_BYTES + rows.length + (long) size() * (Long.BYTES + Integer.BYTES);
     }
 
-    @Nullable
-    Row find(int doc) {
-        return Column.has(seqNos, doc) ? row(doc, Column.rank(seqNos, doc)) : null;
-    }
-
-    private Row row(int doc, int rank) {
+    /** The document has one. */
+    Row row(int doc) {
+        int rank = Column.rank(seqNos, doc);
         return new Row(doc, seqNos[FIRST_VALUE + rank], Arrays.copyOfRange(rows, starts[rank], starts[rank + 1]));
     }
 
-    void addRowsBetween(long afterSeqNo, long throughSeqNo, int firstDoc, List<Row> out) {
-        if (lastSeqNo <= afterSeqNo) return;
+    void forEachBetween(long afterSeqNo, long throughSeqNo, int firstDoc, IntConsumer docs) {
         for (int word = 0, rank = 0; word < Column.WORDS; word++) {
             for (long bits = seqNos[word]; bits != 0; bits &= bits - 1, rank++) {
                 long seqNo = seqNos[FIRST_VALUE + rank];
                 if (seqNo > afterSeqNo && seqNo <= throughSeqNo)
-                    out.add(row(firstDoc + word * Long.SIZE + Long.numberOfTrailingZeros(bits), rank));
+                    docs.accept(firstDoc + word * Long.SIZE + Long.numberOfTrailingZeros(bits));
             }
         }
     }
@@ -77,7 +71,6 @@ final class Page {
         System.arraycopy(seqNos, 0, newSeqNos, 0, Column.WORDS);
         int[] newStarts = new int[count + 1];
         byte[] newRows = new byte[length];
-        long last = lastSeqNo;
         int read = 0;
         int written = 0;
         for (Row row : changed) {
@@ -89,10 +82,9 @@ final class Page {
             System.arraycopy(row.bytes(), 0, newRows, newStarts[written], row.bytes().length);
             newStarts[written + 1] = newStarts[written] + row.bytes().length;
             written++;
-            last = Math.max(last, row.seqNo());
         }
         copy(read, size(), newSeqNos, newStarts, newRows, written);
-        return new Page(Column.seal(newSeqNos, count), newStarts, newRows, last);
+        return new Page(Column.seal(newSeqNos, count), newStarts, newRows);
     }
 
     /** Appends a span of rows to another page's arrays, and returns how many those then hold. */

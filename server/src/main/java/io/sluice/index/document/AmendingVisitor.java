@@ -28,6 +28,6 @@ public final class AmendingVisitor extends StoredFieldVisitor {
                         ? amendment
                                 .applyTo(StoredDocument.decode(value, new byte[0]))
                                 .encodeHeader()
-                        : Amendment.edited(value, amendment.edits()));
+                        : amendment.applyTo(value));
     }
 }

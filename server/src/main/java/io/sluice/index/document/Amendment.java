@@ -34,9 +34,14 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
         return new Amendment(later.version, later.seqNo, later.primaryTerm, all);
     }
 
-    /** An empty source, which was not asked for, stays empty. */
+    public long valueOf(String field, long unedited) {
+        for (Edit edit : edits) {
+            if (edit.field.equals(field)) return edit.value;
+        }
+        return unedited;
+    }
+
     public StoredDocument applyTo(StoredDocument document) {
-        byte[] source = document.source();
         return new StoredDocument(
                 document.id(),
                 document.routing(),
@@ -44,7 +49,12 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
                 seqNo,
                 primaryTerm,
                 document.indexedBy(),
-                source.length == 0 ? source : edited(source, edits));
+                applyTo(document.source()));
+    }
+
+    /** An empty source, which was not asked for, stays empty. */
+    public byte[] applyTo(byte[] source) {
+        return source.length == 0 ? source : edited(source, edits);
     }
 
     public static byte[] edited(byte[] source, List<Edit> edits) {

@@ -7,6 +7,9 @@ package io.sluice.index.document;
  * @param shape a hash of the fields that it has and of their rules, but not of their values
  */
 public record IndexedBy(long mappingVersion, long shape) {
+    /** No mapping has this version. */
+    public static final long NEVER_CURRENT = 0;
+
     /** For a document that does not say. It is current only while its index has its first mapping. */
     public static final IndexedBy UNKNOWN = new IndexedBy(1, 0);
 }

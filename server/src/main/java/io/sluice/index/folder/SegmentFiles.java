@@ -9,6 +9,7 @@ public final class SegmentFiles {
     private static final String ENTRIES = ".cfe";
     private static final String BITMAP = ".del";
     private static final String MARKERS = ".gone";
+    private static final String ROWS = ".row";
 
     private SegmentFiles() {}
 
@@ -24,6 +25,10 @@ public final class SegmentFiles {
 
     public static String bitmap(String segment, long number) {
         return segment + "_" + Long.toString(number, Character.MAX_RADIX) + BITMAP;
+    }
+
+    public static String rows(String segment, long number) {
+        return segment + "_" + Long.toString(number, Character.MAX_RADIX) + ROWS;
     }
 
     /** With no leading underscore, so that Lucene does not take it for a segment's file that it has lost track of. */
@@ -45,6 +50,7 @@ public final class SegmentFiles {
                 || name.endsWith(ENTRIES)
                 || name.endsWith(INFO)
                 || name.endsWith(BITMAP)
+                || name.endsWith(ROWS)
                 || holdsMarkers(name);
     }
 }

@@ -1,6 +1,7 @@
 package io.sluice.index.writer;
 
-import io.sluice.index.document.MetadataFields;
+import io.sluice.index.amendment.Amendments;
+import io.sluice.index.document.Amendment;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import java.io.IOException;
@@ -8,57 +9,43 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.index.PostingsEnum;
+import java.util.Objects;
 import org.apache.lucene.index.SegmentReader;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.util.Bits;
+import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** Finds documents by id in one of a writer's readers. It serves one thread at a time. */
+/** Reads documents by id from one of a writer's flushes. It serves one thread at a time. */
 final class IdLookup {
-    /** Newest first, since the items that change most are in the newest segments. */
-    private final List<Leaf> leaves = new ArrayList<>();
+    private final IdSeeker seeker;
+    private final Map<String, Leaf> leaves = new HashMap<>();
 
-    private final Map<String, Cursors> cursorsBySegment = new HashMap<>();
+    /** @param documents costly to make for each lookup, and valid for as long as any reader of the segment is open */
+    private record Leaf(SegmentReader segment, StoredDocuments documents, Amendments amendments) {}
 
-    private record Leaf(Cursors cursors, @Nullable Bits live) {}
-
-    /** What is costly to make for each lookup. It is valid for as long as any reader of the segment is open. */
-    private static final class Cursors {
-        private final TermsEnum ids;
-        private final StoredDocuments documents;
-        private @Nullable PostingsEnum postings;
-
-        Cursors(SegmentReader segment) throws IOException {
-            this.ids = Terms.getTerms(segment, MetadataFields.ID).iterator();
-            this.documents = new StoredDocuments(segment);
+    IdLookup(List<SegmentReader> segments, Map<String, Amendments> amendments, @Nullable IdLookup previous)
+            throws IOException {
+        this.seeker = new IdSeeker(segments, previous == null ? null : previous.seeker);
+        for (SegmentReader segment : segments) {
+            String name = segment.getSegmentName();
+            Leaf known = previous == null ? null : previous.leaves.get(name);
+            StoredDocuments documents = known != null ? known.documents : new StoredDocuments(segment);
+            leaves.put(name, new Leaf(segment, documents, Objects.requireNonNull(amendments.get(name))));
         }
     }
 
-    IdLookup(List<SegmentReader> segments, @Nullable IdLookup previous) throws IOException {
-        for (SegmentReader segment : segments.reversed()) {
-            Cursors cursors = previous == null ? null : previous.cursorsBySegment.get(segment.getSegmentName());
-            if (cursors == null) cursors = new Cursors(segment);
-            cursorsBySegment.put(segment.getSegmentName(), cursors);
-            leaves.add(new Leaf(cursors, segment.getLiveDocs()));
+    ShardWriter.@Nullable Found find(String id, boolean withSource, List<String> fields) throws IOException {
+        Place place = seeker.find(new BytesRef(id));
+        if (place == null) return null;
+        Leaf leaf = Objects.requireNonNull(leaves.get(place.segment()));
+        StoredDocument written = leaf.documents.read(place.doc(), withSource);
+        Amendment amendment = leaf.amendments.find(place.doc());
+        List<Long> values = new ArrayList<>(fields.size());
+        for (String field : fields) {
+            SortedNumericDocValues column = leaf.segment.getSortedNumericDocValues(field);
+            if (column == null || !column.advanceExact(place.doc()) || column.docValueCount() > 1) break;
+            values.add(amendment == null ? column.nextValue() : amendment.valueOf(field, column.nextValue()));
         }
-    }
-
-    @Nullable
-    StoredDocument find(String id, boolean withSource) throws IOException {
-        BytesRef term = new BytesRef(id);
-        for (Leaf leaf : leaves) {
-            Cursors cursors = leaf.cursors();
-            if (!cursors.ids.seekExact(term)) continue;
-            PostingsEnum docs = cursors.ids.postings(cursors.postings, PostingsEnum.NONE);
-            cursors.postings = docs;
-            for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
-                if (leaf.live() == null || leaf.live().get(doc)) return cursors.documents.read(doc, withSource);
-            }
-        }
-        return null;
+        return new ShardWriter.Found(amendment == null ? written : amendment.applyTo(written), place, values);
     }
 }

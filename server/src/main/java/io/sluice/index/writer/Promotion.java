@@ -40,7 +40,6 @@ final class Promotion {
         for (LiveSegment segment : base) {
             ReaderState.Segment state = segment.state();
             SegmentFiles.of(state.name()).forEach(directory::adopt);
-            if (state.bitmap() != null) directory.adopt(state.bitmap());
             infos.add(withDeletes(SegmentCores.readInfo(directory, state.name()), segment));
         }
         infos.commit(directory);

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.MergePolicy;
@@ -56,8 +57,9 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         this.onFailure = onFailure;
     }
 
-    static MergePolicy policy(long maxSegmentBytes) {
-        return new OneMergeWrappingMergePolicy(new ShardMergePolicy(maxSegmentBytes), WatchedMerge::new);
+    static MergePolicy policy(long maxSegmentBytes, Amender amender) {
+        return new OneMergeWrappingMergePolicy(
+                new ShardMergePolicy(maxSegmentBytes), merge -> new WatchedMerge(merge, amender));
     }
 
     @Override
@@ -129,8 +131,16 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private static final class WatchedMerge extends MergePolicy.OneMerge {
         private final CompletableFuture<Void> aborted = new CompletableFuture<>();
 
-        WatchedMerge(MergePolicy.OneMerge planned) {
+        private final Amender amender;
+
+        WatchedMerge(MergePolicy.OneMerge planned, Amender amender) {
             super(planned.segments);
+            this.amender = amender;
+        }
+
+        @Override
+        public CodecReader wrapForMerge(CodecReader segment) {
+            return amender.foldInto((SegmentReader) segment);
         }
 
         @Override

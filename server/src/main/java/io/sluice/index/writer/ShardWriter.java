@@ -1,6 +1,7 @@
 package io.sluice.index.writer;
 
 import io.sluice.index.codec.SluiceCodec;
+import io.sluice.index.document.Amendment;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocument;
@@ -9,6 +10,7 @@ import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.ShardFolder;
 import io.sluice.index.reader.CheckpointReader;
+import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.index.reader.SegmentCores;
 import io.sluice.shard.IndexFile;
@@ -45,6 +47,8 @@ public final class ShardWriter implements Closeable {
     private final ShardMerges merges;
     private final DeleteTracker deletes;
     private final MarkerFiles markerFiles;
+    private final Amender amender;
+    private final RowFiles rowFiles;
     private final IndexWriter writer;
     private final AtomicBoolean ended = new AtomicBoolean();
     private final Object reportLock = new Object();
@@ -72,6 +76,13 @@ public final class ShardWriter implements Closeable {
     /** Everything written before it was taken. Its files stay readable until it is released. */
     public record Capture(List<IndexFile> files, byte[] readerState, Runnable release) {}
 
+    /**
+     * A document as of a flush, with its amendments applied.
+     *
+     * @param values those of the fields that were asked for, up to the first in which it has none or several
+     */
+    public record Found(StoredDocument document, Place place, List<Long> values) {}
+
     public ShardWriter(long term, CheckpointReader base, Analyzer analyzer, PrimaryLink link, Home home)
             throws IOException {
         this.home = home;
@@ -81,14 +92,19 @@ public final class ShardWriter implements Closeable {
         this.merges = new ShardMerges(home, directory, room, link, this::fail);
         this.deletes = new DeleteTracker(directory, term, base.segments());
         this.markerFiles = new MarkerFiles(directory, term);
+        this.amender = new Amender(base.segments());
+        this.rowFiles = new RowFiles(directory, term, base.segments());
         IndexWriter opened = null;
         try {
             Promotion.commit(term, base.segments(), directory);
             opened = new Writer(configure(analyzer));
             this.writer = opened;
+            // Only now, or Lucene would delete them as files that it has lost track of.
+            for (LiveSegment segment : base.segments())
+                segment.state().sideFiles().forEach(directory::adopt);
             // Deletes are applied but not written: they leave as doc ids.
             this.reader = DirectoryReader.open(writer, true, false);
-            this.lookup = new IdLookup(segmentsOf(reader), null);
+            this.lookup = new IdLookup(segmentsOf(reader), amender.bySegment(), null);
         } catch (IOException | RuntimeException e) {
             abandonMerges();
             IOUtils.closeWhileHandlingException(opened, directory);
@@ -105,7 +121,7 @@ public final class ShardWriter implements Closeable {
                 .setIndexSort(MetadataFields.ORDER)
                 .setUseCompoundFile(true)
                 .setRAMBufferSizeMB(RAM_BUFFER_MB)
-                .setMergePolicy(room.filter(ShardMerges.policy(home.maxSegmentBytes())))
+                .setMergePolicy(room.filter(ShardMerges.policy(home.maxSegmentBytes(), amender)))
                 .setMergeScheduler(merges)
                 .setMaxFullFlushMergeWaitMillis(0);
         // Or a write that comes during a flush could be handed that flush.
@@ -130,6 +146,13 @@ public final class ShardWriter implements Closeable {
      * @param knownNew whether the id is certainly absent, flushed or not, which saves a search of every segment
      * @throws IllegalArgumentException if Lucene refuses a field. The document before it stays.
      */
+    public void put(StoredDocument document, List<? extends IndexableField> fields, boolean knownNew)
+            throws IOException {
+        Term replaced = knownNew ? null : new Term(MetadataFields.ID, document.id());
+        change(() -> writer.updateDocument(replaced, MetadataFields.withMetadata(document, fields)));
+    }
+
+    /** The same, for a document that no mapping has made. */
     public void put(
             String id,
             @Nullable String routing,
@@ -141,8 +164,18 @@ public final class ShardWriter implements Closeable {
             boolean knownNew)
             throws IOException {
         var document = new StoredDocument(id, routing, version, seqNo, primaryTerm, IndexedBy.UNKNOWN, source);
-        Term replaced = knownNew ? null : new Term(MetadataFields.ID, id);
-        change(() -> writer.updateDocument(replaced, MetadataFields.withMetadata(document, fields)));
+        put(document, fields, knownNew);
+    }
+
+    /**
+     * Changes the document with this id in place. It must have exactly one value in each edited field. Calls come in the
+     * order of their sequence numbers.
+     *
+     * @param place where {@link #find} found it, which saves a search, or null if it may have been put again since
+     */
+    public void amend(String id, @Nullable Place place, Amendment amendment) throws IOException {
+        ensureOpen();
+        amender.add(new Amender.Waiting(id, place, amendment));
     }
 
     public void delete(String id) throws IOException {
@@ -164,10 +197,16 @@ public final class ShardWriter implements Closeable {
 
     /** The document as of the last flush or capture, or null if there was none. It does not wait for one under way. */
     public @Nullable StoredDocument lookup(String id, boolean withSource) throws IOException {
+        Found found = find(id, withSource, List.of());
+        return found == null ? null : found.document();
+    }
+
+    /** The same, with its place and the doc values of some numeric fields. */
+    public @Nullable Found find(String id, boolean withSource, List<String> fields) throws IOException {
         synchronized (lookupLock) {
             ensureOpen();
             try {
-                return lookup.find(id, withSource);
+                return lookup.find(id, withSource, fields);
             } catch (IOException | RuntimeException | Error e) {
                 fail(e);
                 throw e;
@@ -177,14 +216,21 @@ public final class ShardWriter implements Closeable {
 
     /** Shows everything written so far to {@link #lookup}, and frees the memory that it took. */
     public synchronized void flush() throws IOException {
+        flush(() -> {});
+    }
+
+    private void flush(Runnable onCut) throws IOException {
         ensureOpen();
         try {
+            List<Amender.Waiting> amended = amender.takeWaiting();
             DirectoryReader next = DirectoryReader.openIfChanged(reader, writer, true);
-            if (next == null) return;
+            onCut.run();
+            if (next == null && amended.isEmpty()) return;
             DirectoryReader old = reader;
-            reader = next;
-            try (old) {
-                IdLookup newer = new IdLookup(segmentsOf(next), lookup);
+            if (next != null) reader = next;
+            try (DirectoryReader _ = next == null ? null : old) {
+                amender.flushed(segmentsOf(old), segmentsOf(reader), amended);
+                IdLookup newer = new IdLookup(segmentsOf(reader), amender.bySegment(), lookup);
                 synchronized (lookupLock) {
                     lookup = newer;
                 }
@@ -209,11 +255,10 @@ public final class ShardWriter implements Closeable {
     public synchronized Capture capture(Runnable onCut) throws IOException {
         mergedSinceCapture = false;
         // Lucene sets aside all the buffered documents and deletes before it writes the first file of a flush.
-        directory.watchCreations(onCut, this::flush);
-        onCut.run();
+        directory.watchCreations(onCut, () -> flush(onCut));
         try {
             List<SegmentReader> segments = segmentsOf(reader);
-            ReaderState state = deletes.describe(segments);
+            ReaderState state = rowFiles.describe(deletes.describe(segments), amender.bySegment());
             List<IndexFile> files = filesOf(state);
             home.cores().offer(segments);
             Runnable unpinOlder = unpinLastCapture;
@@ -231,7 +276,7 @@ public final class ShardWriter implements Closeable {
         for (ReaderState.Segment segment : state.segments()) {
             for (String name : SegmentFiles.of(segment.name()))
                 files.add(home.folder().require(name).file);
-            if (segment.bitmap() != null) files.add(home.folder().require(segment.bitmap()).file);
+            for (String name : segment.sideFiles()) files.add(home.folder().require(name).file);
         }
         return List.copyOf(files);
     }
@@ -241,9 +286,14 @@ public final class ShardWriter implements Closeable {
         return mergedSinceCapture;
     }
 
-    /** The heap that unflushed documents and deletes take. */
+    /** The heap that unflushed documents, deletes and amendments take. */
     public long ramBytesUsed() {
-        return writer.ramBytesUsed();
+        return writer.ramBytesUsed() + amender.waitingBytes();
+    }
+
+    /** The heap that flushed amendments take. */
+    public long amendedBytes() {
+        return amender.heapBytes();
     }
 
     /** Returns once the segments so far are merged into at most this many, and admitted. Other calls go on meanwhile. */

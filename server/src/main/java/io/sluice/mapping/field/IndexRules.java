@@ -8,10 +8,13 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
 import java.util.List;
 import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 
 /** The index settings that bear on mappings and queries. */
 public record IndexRules(
         Analyzers analyzers,
+        long analysisHash,
         int maxFields,
         int maxDepth,
         boolean coerce,
@@ -23,11 +26,13 @@ public record IndexRules(
         JsonOptions index = group(settings, "");
         JsonOptions mapping = group(settings, "/mapping");
         List<String> defaultFields = group(settings, "/query").words("default_field");
+        JsonNode analysis = Objects.requireNonNullElse(index.get("analysis"), Json.object());
         return new IndexRules(
                 new Analyzers(
-                        Objects.requireNonNullElse(index.get("analysis"), Json.object()),
+                        analysis,
                         index.integer("max_ngram_diff", 1, 0, Integer.MAX_VALUE),
                         index.integer("max_shingle_diff", 3, 0, Integer.MAX_VALUE)),
+                StringHelper.murmurhash3_x64_128(new BytesRef(analysis.toString()))[0],
                 group(settings, "/mapping/total_fields").integer("limit", 1000, 0, Integer.MAX_VALUE),
                 // A mapping nests twice for each level, and the catalog that holds it must stay readable.
                 group(settings, "/mapping/depth").integer("limit", 20, 1, Json.MAX_NESTING / 2 - 10),

@@ -28,7 +28,6 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.search.Explanation;
-import org.apache.lucene.search.LRUQueryCache;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryCachingPolicy;
 import org.apache.lucene.search.UsageTrackingQueryCachingPolicy;
@@ -42,15 +41,11 @@ import org.jspecify.annotations.Nullable;
  * statistics behind them.
  */
 public final class LuceneSearch {
-    private static final int MAX_CACHED_FILTERS = 10_000;
     private static final int FILTER_HISTORY = 4_096;
     private static final int MAX_COUNTED_WITH_HITS = 100_000;
 
     /** A smaller segment is soon merged away, and is as quick to search as to look up. */
     private static final int MIN_DOCS_TO_CACHE = 2_000;
-
-    /** A filter is not cached by a search that it would make this many times slower. */
-    private static final float MAX_CACHING_SLOWDOWN = 10;
 
     private final MemoryShares memory;
     private final Plans plans;
@@ -58,7 +53,7 @@ public final class LuceneSearch {
     private final SegmentTerms terms;
     private final SegmentColumns columns;
     private final KeptCounts kept;
-    private final LRUQueryCache filters;
+    private final FilterCache filters;
     private final QueryCachingPolicy frequentFilters = new UsageTrackingQueryCachingPolicy(FILTER_HISTORY);
 
     /** It is timeless if the same request would find the same at any time. */
@@ -71,11 +66,7 @@ public final class LuceneSearch {
         this.terms = new SegmentTerms(memory.facetTerms());
         this.columns = new SegmentColumns(memory.columns());
         this.kept = new KeptCounts(memory.keptCounts());
-        this.filters = new LRUQueryCache(
-                MAX_CACHED_FILTERS,
-                memory.filters(),
-                segment -> segment.reader().maxDoc() >= MIN_DOCS_TO_CACHE,
-                MAX_CACHING_SLOWDOWN);
+        this.filters = new FilterCache(memory.filters(), MIN_DOCS_TO_CACHE);
     }
 
     public KeptCounts keptCounts() {

@@ -1,7 +1,7 @@
 package io.sluice.write.primary;
 
 import io.sluice.error.SluiceException;
-import io.sluice.mapping.Schema;
+import io.sluice.index.document.Amendment;
 import io.sluice.write.Condition;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
@@ -33,26 +33,28 @@ final class Batch {
 
     private final List<Operation> operations;
     private final Map<Integer, SluiceException> failed;
-    private final Schema schema;
+    private final Decider decider;
     private final ShardDocuments documents;
     private final Ledger ledger;
     private final @Nullable Decision[] prepared;
 
     private final List<Outcome> outcomes = new ArrayList<>();
+    /** What the index does not show: writes that are only rehearsed, and deletes, whose markers come with the record. */
     private final Map<String, Document> latest = new HashMap<>();
-    private final List<Document> written = new ArrayList<>();
+
+    private final List<Logged> written = new ArrayList<>();
     private long loadedBytes;
 
     /** The operations at the positions in {@code failed} are known to fail, since their new fields were refused. */
     Batch(
             List<Operation> operations,
             Map<Integer, SluiceException> failed,
-            Schema schema,
+            Decider decider,
             ShardDocuments documents,
             Ledger ledger) {
         this.operations = operations;
         this.failed = failed;
-        this.schema = schema;
+        this.decider = decider;
         this.documents = documents;
         this.ledger = ledger;
         this.prepared = new Decision[operations.size()];
@@ -92,6 +94,10 @@ final class Batch {
                         id,
                         new Document(
                                 id, new Revision(write.version(), ++seqNo, term), write.routing(), write.source()));
+            } else if (decision instanceof Decision.Amend amend) {
+                Document old = Objects.requireNonNull(documents.find(id, true));
+                byte[] source = Amendment.edited(Objects.requireNonNull(old.source()), amend.edits());
+                latest.put(id, new Document(id, new Revision(amend.version(), ++seqNo, term), old.routing(), source));
             } else if (decision instanceof Decision.NeedsMapping write) {
                 latest.put(
                         id,
@@ -138,6 +144,7 @@ final class Batch {
                             refused("the mapping changed while the write was being applied");
 
                         case Decision.Write write -> store(operation, write, term);
+                        case Decision.Amend amend -> amend(operation, amend, term);
                     };
             if (outcome.isRefusal()) refusal = outcome;
             outcomes.add(outcome);
@@ -148,7 +155,7 @@ final class Batch {
         return outcomes;
     }
 
-    List<Document> written() {
+    List<Logged> written() {
         return written;
     }
 
@@ -162,18 +169,24 @@ final class Batch {
     }
 
     private Decision decide(Operation operation) throws IOException {
-        boolean withSource = operation.action() instanceof Operation.Update;
-        if (withSource && loadedBytes > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
-        Document current = latest.get(operation.id());
-        if (current == null) current = documents.find(operation.id(), withSource);
-        if (current == null) current = ledger.markers().find(operation.id());
-        if (withSource && current != null) loadedBytes += current.sourceBytes();
+        boolean isUpdate = operation.action() instanceof Operation.Update;
+        if (isUpdate && loadedBytes > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
+        Document earlier = latest.get(operation.id());
+        if (isUpdate && earlier != null) loadedBytes += earlier.sourceBytes();
+        if (earlier != null) return decide(operation, Held.unindexed(earlier));
+        List<Amendment.Edit> edits = decider.plainEditsOf(operation);
+        Held changed = edits == null ? null : documents.findChangedBy(operation.id(), edits);
+        if (edits != null && changed != null && decider.isCurrent(changed))
+            return decider.amend(operation, changed, edits);
+        Held current = documents.findHeld(operation.id(), decider.wantsSource(operation));
+        if (current == null) current = Held.unindexed(ledger.markers().find(operation.id()));
+        if (isUpdate && current != null) loadedBytes += current.document().sourceBytes();
         return decide(operation, current);
     }
 
-    private Decision decide(Operation operation, @Nullable Document current) {
+    private Decision decide(Operation operation, @Nullable Held current) {
         try {
-            return Decision.of(operation, current, schema);
+            return decider.decide(operation, current);
         } catch (RuntimeException e) {
             LOG.error("a document could not be parsed", e);
             return new Decision.Answer(new Outcome.Failed(SluiceException.mapping("failed to parse: " + e)));
@@ -181,12 +194,13 @@ final class Batch {
     }
 
     private Outcome store(Operation operation, Decision.Write write, long term) throws IOException {
-        Revision revision = new Revision(write.version(), ledger.maxSeqNo() + 1 + written.size(), term);
-        Document document = new Document(operation.id(), revision, write.routing(), write.source());
+        Document document =
+                new Document(operation.id(), nextRevision(write.version(), term), write.routing(), write.source());
         try {
             documents.store(
                     document,
                     write.fields(),
+                    write.indexedBy(),
                     write.result() == Outcome.Result.CREATED || write.result() == Outcome.Result.NOT_FOUND);
         } catch (AlreadyClosedException e) {
             throw new IOException(e);
@@ -194,9 +208,26 @@ final class Batch {
             return new Outcome.Failed(
                     SluiceException.illegalArgument(Objects.requireNonNullElseGet(e.getMessage(), e::toString)));
         }
-        latest.put(document.id(), document);
-        written.add(document);
+        if (document.deleted()) latest.put(document.id(), document);
+        else latest.remove(document.id());
+        written.add(Logged.whole(document));
+        return outcome(operation, write.result(), document.revision(), write.source());
+    }
+
+    private Outcome amend(Operation operation, Decision.Amend amend, long term) throws IOException {
+        Revision revision = nextRevision(amend.version(), term);
+        documents.amend(operation.id(), amend.place(), revision, amend.edits());
+        written.add(Logged.amended(operation.id(), revision, amend.edits()));
+        return outcome(operation, Outcome.Result.UPDATED, revision, amend.source());
+    }
+
+    private Revision nextRevision(long version, long term) {
+        return new Revision(version, ledger.maxSeqNo() + 1 + written.size(), term);
+    }
+
+    private static Outcome outcome(
+            Operation operation, Outcome.Result result, Revision revision, byte @Nullable [] source) {
         boolean returnSource = operation.action() instanceof Operation.Update update && update.returnSource();
-        return new Outcome.Written(write.result(), revision, returnSource ? write.source() : null);
+        return new Outcome.Written(result, revision, returnSource ? source : null);
     }
 }

@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a new index with the default settings would make of a write, so that none is created only to refuse it. */
 public final class EmptyIndex {
-    private static final Schema SCHEMA = Schema.of(Json.object(), Json.object());
+    private static final Decider DECIDER = new Decider(Schema.of(Json.object(), Json.object()), 1, false);
 
     private EmptyIndex() {}
 
     /** Null if it would take the write. */
     public static @Nullable Outcome refusalOf(Operation operation) {
-        return Decision.of(operation, null, SCHEMA) instanceof Decision.Answer answer ? answer.outcome() : null;
+        return DECIDER.decide(operation, null) instanceof Decision.Answer answer ? answer.outcome() : null;
     }
 }

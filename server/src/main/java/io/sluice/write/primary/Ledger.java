@@ -47,7 +47,8 @@ final class Ledger {
         lastRecord = record.number();
         usedMapping(record.mappingVersion());
         receipts.add(record.stamp(), record.receipt(), nowMillis);
-        for (Document document : record.written()) {
+        for (Logged write : record.written()) {
+            Document document = write.document();
             markers.record(document, nowMillis);
             maxSeqNo = document.revision().seqNo();
         }

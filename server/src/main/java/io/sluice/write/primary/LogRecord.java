@@ -3,7 +3,6 @@ package io.sluice.write.primary;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Definition;
-import io.sluice.write.Document;
 import io.sluice.write.message.Stamp;
 import java.util.List;
 
@@ -14,7 +13,7 @@ import java.util.List;
  *     if its receipt must last, so sequence numbers cannot tell which records a checkpoint holds.
  * @param definition the mapping and analysis that accepted it. Its version is never below that of an earlier checkpoint.
  */
-record LogRecord(long number, Definition.Id definition, Stamp stamp, byte[] receipt, List<Document> written) {
+record LogRecord(long number, Definition.Id definition, Stamp stamp, byte[] receipt, List<Logged> written) {
     /** Release 0.1.0 kept no definition but the newest, so its records name none. */
     private static final long UNTAGGED = -1;
 
@@ -33,7 +32,7 @@ record LogRecord(long number, Definition.Id definition, Stamp stamp, byte[] rece
                 new Definition.Id(in.number(), in.format() == 1 ? UNTAGGED : in.fixedLong()),
                 Stamp.readFrom(in),
                 in.bytes(),
-                in.list(Document::readFrom));
+                in.list(Logged::readFrom));
     }
 
     byte[] toBytes() {
@@ -43,6 +42,6 @@ record LogRecord(long number, Definition.Id definition, Stamp stamp, byte[] rece
                 .number(definition.version())
                 .fixedLong(definition.tag());
         stamp.writeTo(out);
-        return out.bytes(receipt).list(written, Document::writeTo).toBytes();
+        return out.bytes(receipt).list(written, Logged::writeTo).toBytes();
     }
 }

@@ -8,9 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class PartialUpdate {
     private PartialUpdate() {}
 
-    /** The merged source, or null if it would say the same as the old one. */
-    static @Nullable RawJson merge(RawJson source, RawJson changes) {
-        Map<String, RawJson> members = source.members();
+    /** Changes a source's members, and returns whether they now say anything else. */
+    static boolean mergeInto(Map<String, RawJson> members, RawJson changes) {
         boolean changed = false;
         for (Map.Entry<String, RawJson> change : changes.members().entrySet()) {
             RawJson next = changed(members.get(change.getKey()), change.getValue());
@@ -19,13 +18,16 @@ final class PartialUpdate {
                 changed = true;
             }
         }
-        return changed ? RawJson.object(members) : null;
+        return changed;
     }
 
     private static @Nullable RawJson changed(@Nullable RawJson old, RawJson value) {
         if (old == null) return value;
         if (old.sameBytes(value)) return null;
-        if (old.isObject() && value.isObject()) return merge(old, value);
+        if (old.isObject() && value.isObject()) {
+            Map<String, RawJson> members = old.members();
+            return mergeInto(members, value) ? RawJson.object(members) : null;
+        }
         return old.tree().equals(value.tree()) ? null : value;
     }
 }

@@ -16,11 +16,12 @@ final class PrimaryMemory {
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryMemory.class);
 
     private final long unflushedLimit;
-
+    private final long amendedLimit;
     private final Set<ShardDocuments> shards = ConcurrentHashMap.newKeySet();
 
     PrimaryMemory(long heapBytes) {
         unflushedLimit = heapBytes / 8;
+        amendedLimit = heapBytes / 16;
     }
 
     void add(ShardDocuments documents) {
@@ -45,5 +46,10 @@ final class PrimaryMemory {
         } catch (IOException | RuntimeException e) {
             LOG.debug("a shard could not flush; its writer has closed or has reported the failure", e);
         }
+    }
+
+    /** Every copy keeps amendments in its heap. Past the limit updates are indexed whole, until merges have made room. */
+    boolean hasRoomToAmend() {
+        return shards.stream().mapToLong(ShardDocuments::amendedBytes).sum() < amendedLimit;
     }
 }

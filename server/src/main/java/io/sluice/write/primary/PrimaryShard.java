@@ -134,7 +134,9 @@ final class PrimaryShard implements Primary {
         Mappings.Versioned mapping =
                 host.mappings().atLeast(Math.max(request.mappingVersion(), ledger.mappingVersion()));
         if (mapping == null) return new Turn.NeedsMapping(Map.of());
-        Batch batch = new Batch(request.operations(), failed, mapping.schema(), documents, ledger);
+        Decider decider =
+                new Decider(mapping.schema(), mapping.version(), host.memory().hasRoomToAmend());
+        Batch batch = new Batch(request.operations(), failed, decider, documents, ledger);
         Map<Integer, Decision.NeedsMapping> additions = batch.prepare(term);
         if (!additions.isEmpty()) return new Turn.NeedsMapping(additions);
         lock.lock();

@@ -1,6 +1,7 @@
 package io.sluice.write.primary;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.index.document.IndexedBy;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.write.Document;
@@ -32,8 +33,10 @@ final class Replay {
                     : mappings.require(record.mappingVersion());
             ledger.record(record, nowMillis);
             ledger.usedMapping(mapping.version());
-            for (Document document : record.written()) {
-                if (record.namesItsDefinition()) store(document, mapping, documents);
+            for (Logged write : record.written()) {
+                Document document = write.document();
+                if (write.edits() != null) documents.amend(document.id(), null, document.revision(), write.edits());
+                else if (record.namesItsDefinition()) store(document, mapping, documents);
                 else storeLeniently(document, mapping, documents);
             }
             memory.relieve(documents);
@@ -50,7 +53,11 @@ final class Replay {
             throw new CorruptDataException("the document at sequence number "
                     + document.revision().seqNo() + " does not fit the mapping that its log record names");
         }
-        documents.store(document, fields.fields(), false);
+        documents.store(
+                document,
+                fields.fields(),
+                Decider.indexedBy(mapping.schema(), mapping.version(), document.sourceBytes(), fields.fields()),
+                false);
     }
 
     /** For a write that release 0.1.0 acknowledged, under a mapping that may be gone. It is kept even if the newest would refuse it. */
@@ -61,13 +68,14 @@ final class Replay {
             documents.store(
                     document,
                     source == null ? List.of() : DocumentParser.parseLenient(mapping.schema(), document.id(), source),
+                    IndexedBy.UNKNOWN,
                     false);
         } catch (RuntimeException e) {
             LOG.warn(
                     "the document at sequence number {} no longer fits its mapping; only its id and source are kept",
                     document.revision().seqNo(),
                     e);
-            documents.store(document, List.of(), false);
+            documents.store(document, List.of(), IndexedBy.UNKNOWN, false);
         }
     }
 }

@@ -1,14 +1,15 @@
 package io.sluice.write.primary;
 
+import io.sluice.index.document.Amendment;
+import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
+import io.sluice.index.writer.Place;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.write.Document;
 import io.sluice.write.Revision;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,8 @@ import org.jspecify.annotations.Nullable;
  * thread at a time finds and stores; any other may flush meanwhile.
  */
 final class ShardDocuments {
-    private static final int OVERHEAD_BYTES = 200;
-
     private final ShardWriter writer;
-    private final Map<String, Document> unflushed = new ConcurrentHashMap<>();
-    private final AtomicLong unflushedBytes = new AtomicLong();
+    private final Unflushed unflushed = new Unflushed();
     private volatile long lastSeqNo = -1;
     private volatile long writerBytes;
 
@@ -32,10 +30,40 @@ final class ShardDocuments {
     /** Null if there is none. Without {@code withSource}, the source of one that exists may be empty. */
     @Nullable
     Document find(String id, boolean withSource) throws IOException {
-        Document recent = unflushed.get(id);
-        if (recent != null) return recent.deleted() ? null : recent;
-        StoredDocument stored = writer.lookup(id, withSource);
-        return stored == null ? null : from(stored);
+        Held held = findHeld(id, withSource);
+        return held == null ? null : held.document();
+    }
+
+    @Nullable
+    Held findHeld(String id, boolean withSource) throws IOException {
+        Amendment later = unflushed.amendment(id);
+        Held recent = unflushed.whole(id);
+        if (recent != null) return recent.document().deleted() ? null : recent.amendedBy(later);
+        ShardWriter.Found found = writer.find(id, withSource, List.of());
+        return found == null ? null : held(found).amendedBy(later);
+    }
+
+    /**
+     * The document without its source, which is most of the cost of finding it. Null unless it has been flushed, and has
+     * exactly one value in each of the edited fields, and each edit gives it another.
+     */
+    @Nullable
+    Held findChangedBy(String id, List<Amendment.Edit> edits) throws IOException {
+        Amendment later = unflushed.amendment(id);
+        if (unflushed.whole(id) != null) return null;
+        List<String> fields = new ArrayList<>(edits.size());
+        for (Amendment.Edit edit : edits) fields.add(edit.field());
+        ShardWriter.Found found = writer.find(id, false, fields);
+        if (found == null || found.values().size() < edits.size()) return null;
+        for (int i = 0; i < edits.size(); i++) {
+            long flushed = found.values().get(i);
+            if (edits.get(i).value() == (later == null ? flushed : later.valueOf(fields.get(i), flushed))) return null;
+        }
+        return held(found).amendedBy(later);
+    }
+
+    private static Held held(ShardWriter.Found found) {
+        return new Held(from(found.document()), found.document().indexedBy(), found.place());
     }
 
     static Document from(StoredDocument stored) {
@@ -52,24 +80,38 @@ final class ShardDocuments {
      * @param knownNew whether no document with its id exists
      * @throws IllegalArgumentException if Lucene refuses a field, in which case nothing has changed
      */
-    void store(Document document, List<IndexableField> fields, boolean knownNew) throws IOException {
+    void store(Document document, List<IndexableField> fields, IndexedBy indexedBy, boolean knownNew)
+            throws IOException {
         Revision revision = document.revision();
         byte[] source = document.source();
         if (source != null) {
             writer.put(
-                    document.id(),
-                    document.routing(),
-                    revision.version(),
-                    revision.seqNo(),
-                    revision.term(),
-                    source,
+                    new StoredDocument(
+                            document.id(),
+                            document.routing(),
+                            revision.version(),
+                            revision.seqNo(),
+                            revision.term(),
+                            indexedBy,
+                            source),
                     fields,
                     knownNew);
         } else if (!knownNew) {
             writer.delete(document.id());
         }
-        Document replaced = unflushed.put(document.id(), document);
-        unflushedBytes.addAndGet(heapBytes(document) - (replaced == null ? 0 : heapBytes(replaced)));
+        unflushed.add(new Held(document, indexedBy, null));
+        applied(revision);
+    }
+
+    /** @param place where it was found, if that is known */
+    void amend(String id, @Nullable Place place, Revision revision, List<Amendment.Edit> edits) throws IOException {
+        Amendment amendment = new Amendment(revision.version(), revision.seqNo(), revision.term(), edits);
+        writer.amend(id, place, amendment);
+        unflushed.add(id, amendment);
+        applied(revision);
+    }
+
+    private void applied(Revision revision) {
         writerBytes = writer.ramBytesUsed();
         lastSeqNo = revision.seqNo();
     }
@@ -91,19 +133,16 @@ final class ShardDocuments {
     /** Only after the reader shows them, so that {@link #find} always has one or the other. */
     private void forgetThrough(long seqNo) {
         writerBytes = 0;
-        unflushed.forEach((id, document) -> {
-            if (document.revision().seqNo() <= seqNo && unflushed.remove(id, document)) {
-                unflushedBytes.addAndGet(-heapBytes(document));
-            }
-        });
+        unflushed.forgetThrough(seqNo);
     }
 
     /** The heap that a flush would free. */
     long unflushedBytes() {
-        return unflushedBytes.get() + writerBytes;
+        return unflushed.heapBytes() + writerBytes;
     }
 
-    private static long heapBytes(Document document) {
-        return OVERHEAD_BYTES + document.id().length() + (long) document.sourceBytes();
+    /** The heap that amendments take until merges fold them in. */
+    long amendedBytes() {
+        return writer.amendedBytes();
     }
 }

@@ -1,0 +1,161 @@
+package io.sluice.index.writer;
+
+import io.sluice.index.amendment.AmendedReader;
+import io.sluice.index.amendment.Amendments;
+import io.sluice.index.amendment.Row;
+import io.sluice.index.document.Amendment;
+import io.sluice.index.document.MetadataFields;
+import io.sluice.index.reader.LiveSegment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A writer's amendments. Lucene knows nothing of them, so they wait by id until a flush, which gives each to the segment
+ * that then has its document. A merge folds in those that its segments had when it began. The later ones go, by id again,
+ * to the merged segment, at the first flush that sees it.
+ */
+final class Amender {
+    private static final int WAITING_BYTES = 400;
+
+    private List<Waiting> waiting = new ArrayList<>();
+    private long lastSeqNo = -1;
+
+    /** For each segment of the last flush. The map is replaced and never changed. */
+    private volatile Map<String, Amendments> bySegment = Map.of();
+
+    private volatile long heapBytes;
+
+    /** The last sequence number that each segment's latest merge folds in. */
+    private final Map<String, Long> folded = new ConcurrentHashMap<>();
+
+    /** @param place where its document was, if it had been flushed */
+    record Waiting(String id, @Nullable Place place, Amendment amendment) {}
+
+    Amender(List<LiveSegment> base) {
+        Map<String, Amendments> inherited = new HashMap<>();
+        for (LiveSegment segment : base)
+            inherited.put(segment.state().name(), segment.position().amendments());
+        publish(inherited);
+    }
+
+    synchronized void add(Waiting next) {
+        // Copies and merges both tell the rows that they lack by sequence number.
+        if (next.amendment.seqNo() <= lastSeqNo) throw new IllegalStateException("amendments came out of order");
+        lastSeqNo = next.amendment.seqNo();
+        waiting.add(next);
+    }
+
+    /** Called before the flush begins, so that the flush has the document of each. */
+    synchronized List<Waiting> takeWaiting() {
+        List<Waiting> taken = waiting;
+        waiting = new ArrayList<>();
+        return taken;
+    }
+
+    Map<String, Amendments> bySegment() {
+        return bySegment;
+    }
+
+    synchronized long waitingBytes() {
+        return (long) waiting.size() * WAITING_BYTES;
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    private void publish(Map<String, Amendments> next) {
+        bySegment = next;
+        heapBytes = next.values().stream().mapToLong(Amendments::heapBytes).sum();
+    }
+
+    /** Any thread may call it. */
+    CodecReader foldInto(SegmentReader merging) {
+        Amendments amendments = bySegment.get(merging.getSegmentName());
+        if (amendments == null || amendments.isEmpty()) return merging;
+        folded.put(merging.getSegmentName(), amendments.lastSeqNo());
+        return new AmendedReader(merging, amendments);
+    }
+
+    /** Moves on to the segments of a flush. One thread at a time calls it, with the readers before and after both open. */
+    void flushed(List<SegmentReader> before, List<SegmentReader> after, List<Waiting> taken) throws IOException {
+        Map<String, Target> targets = new HashMap<>();
+        for (SegmentReader segment : after) targets.put(segment.getSegmentName(), new Target(segment));
+        List<SegmentReader> fresh = new ArrayList<>(after);
+        fresh.removeIf(segment -> bySegment.containsKey(segment.getSegmentName()));
+        IdSeeker amongFresh = new IdSeeker(fresh, null);
+        for (SegmentReader segment : before) {
+            if (!targets.containsKey(segment.getSegmentName())) carryOver(segment, amongFresh, targets);
+        }
+        IdSeeker amongAll = new IdSeeker(after, null);
+        for (Waiting next : taken) {
+            Target known = next.place == null ? null : targets.get(next.place.segment());
+            if (next.place != null && known != null) known.amend(next.place.doc(), next.amendment);
+            else amend(amongAll.find(new BytesRef(next.id)), next.amendment, targets);
+        }
+        Map<String, Amendments> updated = new HashMap<>();
+        targets.forEach((name, target) -> {
+            Amendments had = bySegment.get(name);
+            updated.put(name, (had != null ? had : Amendments.none(target.segment)).then(target.amendments));
+        });
+        publish(updated);
+        folded.keySet().retainAll(updated.keySet());
+    }
+
+    /** The segment may have been merged more than once since the last flush. Only the first merge saw its amendments. */
+    private void carryOver(SegmentReader gone, IdSeeker fresh, Map<String, Target> targets) throws IOException {
+        Amendments amendments = bySegment.get(gone.getSegmentName());
+        if (amendments == null || amendments.isEmpty()) return;
+        SortedDocValues ids = DocValues.getSorted(gone, MetadataFields.ID);
+        for (Row row : amendments.rowsBetween(folded.getOrDefault(gone.getSegmentName(), -1L), Long.MAX_VALUE)) {
+            if (isLive(gone, row.doc()) && ids.advanceExact(row.doc()))
+                amend(fresh.find(ids.lookupOrd(ids.ordValue())), amendments.decode(row), targets);
+        }
+    }
+
+    /** An id may by now be that of a later document, or of none. */
+    private static void amend(@Nullable Place place, Amendment amendment, Map<String, Target> targets)
+            throws IOException {
+        Target target = place == null ? null : targets.get(place.segment());
+        if (place != null && target != null && target.writtenSeqNo(place.doc()) < amendment.seqNo())
+            target.amend(place.doc(), amendment);
+    }
+
+    private static boolean isLive(SegmentReader segment, int doc) {
+        Bits live = segment.getLiveDocs();
+        return live == null || live.get(doc);
+    }
+
+    private static final class Target {
+        final SegmentReader segment;
+        final SortedMap<Integer, Amendment> amendments = new TreeMap<>();
+
+        Target(SegmentReader segment) {
+            this.segment = segment;
+        }
+
+        long writtenSeqNo(int doc) throws IOException {
+            NumericDocValues seqNos = DocValues.getNumeric(segment, MetadataFields.SEQ_NO);
+            if (!seqNos.advanceExact(doc)) throw new IllegalStateException("a document has no sequence number");
+            return seqNos.longValue();
+        }
+
+        void amend(int doc, Amendment amendment) {
+            if (isLive(segment, doc)) amendments.merge(doc, amendment, Amendment::then);
+        }
+    }
+}

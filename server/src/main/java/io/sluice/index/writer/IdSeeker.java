@@ -1,0 +1,60 @@
+package io.sluice.index.writer;
+
+import io.sluice.index.document.MetadataFields;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the live document with an id among some of a writer's segments. It serves one thread at a time. */
+final class IdSeeker {
+    /** Newest first, since the items that change most are in the newest segments. */
+    private final List<Leaf> leaves = new ArrayList<>();
+
+    private final Map<String, Cursor> cursors = new HashMap<>();
+
+    private record Leaf(SegmentReader segment, Cursor cursor) {}
+
+    /** Costly to make for each id. It is valid for as long as any reader of the segment is open. */
+    private static final class Cursor {
+        private @Nullable TermsEnum ids;
+        private @Nullable PostingsEnum postings;
+    }
+
+    /** It takes over the cursors of {@code previous}, so the two must not be used at once. */
+    IdSeeker(List<SegmentReader> segments, @Nullable IdSeeker previous) {
+        for (SegmentReader segment : segments.reversed()) {
+            Cursor cursor = previous == null ? null : previous.cursors.get(segment.getSegmentName());
+            if (cursor == null) cursor = new Cursor();
+            cursors.put(segment.getSegmentName(), cursor);
+            leaves.add(new Leaf(segment, cursor));
+        }
+    }
+
+    @Nullable
+    Place find(BytesRef id) throws IOException {
+        for (Leaf leaf : leaves) {
+            Cursor cursor = leaf.cursor();
+            if (cursor.ids == null)
+                cursor.ids = Terms.getTerms(leaf.segment(), MetadataFields.ID).iterator();
+            if (!cursor.ids.seekExact(id)) continue;
+            PostingsEnum docs = cursor.ids.postings(cursor.postings, PostingsEnum.NONE);
+            cursor.postings = docs;
+            Bits live = leaf.segment().getLiveDocs();
+            for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+                if (live == null || live.get(doc))
+                    return new Place(leaf.segment().getSegmentName(), doc);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,103 @@
+package io.sluice.mapping;
+
+import com.fasterxml.jackson.core.JsonParser;
+import io.sluice.error.SluiceException;
+import io.sluice.index.document.Amendment.Edit;
+import io.sluice.json.Json;
+import io.sluice.json.RawJson;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedObject;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.IndexableField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether two sources differ only in values that can be amended. Such a value is the one number, date or boolean of a
+ * field with doc values, both before and after, and nothing else is made from it.
+ */
+public final class SourceEdits {
+    /** Every copy keeps the text in memory. */
+    private static final int MAX_VALUE_BYTES = 64;
+
+    /** A longer update most likely has text in it, and would be parsed for nothing. */
+    private static final int MAX_CHANGES_BYTES = 1024;
+
+    private final Schema schema;
+    private final boolean compacts;
+    private final List<Edit> edits = new ArrayList<>(4);
+
+    private SourceEdits(Schema schema, boolean compacts) {
+        this.schema = schema;
+        this.compacts = compacts;
+    }
+
+    /** Each source is given as its members. Null if they differ in any other way, bar order and white space. */
+    public static @Nullable List<Edit> between(
+            Map<String, RawJson> old, Map<String, RawJson> next, Schema schema, boolean compacts) {
+        SourceEdits pass = new SourceEdits(schema, compacts);
+        return pass.compare(schema.root(), old, next) ? pass.edits : null;
+    }
+
+    /** Null unless a partial update has some changes, and each gives a top-level field a value that can be amended. */
+    public static @Nullable List<Edit> ofTopLevel(byte[] changes, Schema schema) {
+        if (changes.length > MAX_CHANGES_BYTES) return null;
+        SourceEdits pass = new SourceEdits(schema, true);
+        try {
+            for (Map.Entry<String, RawJson> change :
+                    RawJson.of(changes).members().entrySet()) {
+                if (!(schema.root().children().get(change.getKey()) instanceof MappedField field
+                        && pass.edit(field, change.getValue()))) return null;
+            }
+        } catch (SluiceException malformed) {
+            return null;
+        }
+        return pass.edits.isEmpty() || !schema.root().enabled() ? null : pass.edits;
+    }
+
+    private boolean compare(MappedObject object, Map<String, RawJson> old, Map<String, RawJson> next) {
+        if (!object.enabled() || old.size() != next.size()) return false;
+        for (Map.Entry<String, RawJson> member : next.entrySet()) {
+            String name = member.getKey();
+            RawJson was = old.get(name);
+            RawJson is = member.getValue();
+            if (was == null) return false;
+            if (was.sameBytes(is)) continue;
+            boolean amendable = switch (object.children().get(name)) {
+                case MappedField field -> edit(field, is) && docValue(field, was) != null;
+                // A dotted name beside the object could give one of its fields a second value.
+                case MappedObject inner ->
+                    was.isObject()
+                            && is.isObject()
+                            && old.keySet().stream().noneMatch(other -> other.startsWith(name + '.'))
+                            && compare(inner, was.members(), is.members());
+                case null -> false;
+            };
+            if (!amendable) return false;
+        }
+        return true;
+    }
+
+    private boolean edit(MappedField field, RawJson is) {
+        boolean alone = field.subfields().isEmpty() && field.copyTo().isEmpty() && !schema.isCopiedTo(field);
+        if (!alone || !field.isNumeric() || field.docValues() == MappedField.DocValues.NONE) return false;
+        Long value = docValue(field, is);
+        if (value == null) return false;
+        edits.add(new Edit(field.name(), value, is.toString(), compacts));
+        return true;
+    }
+
+    /** Null unless it makes exactly one. Indexing then says what, if anything, is wrong with it. */
+    private static @Nullable Long docValue(MappedField field, RawJson value) {
+        if (value.length() > MAX_VALUE_BYTES || value.isObject() || value.isArray()) return null;
+        List<IndexableField> made = new ArrayList<>(2);
+        try (JsonParser json = Json.MAPPER.getFactory().createParser(value.toBytes())) {
+            field.index(json.nextToken(), json.getText(), made);
+        } catch (IOException | IllegalArgumentException | SluiceException _) {
+            return null;
+        }
+        return made.isEmpty() ? null : made.getLast().numericValue().longValue();
+    }
+}

@@ -1,0 +1,186 @@
+package io.sluice.write.primary;
+
+import io.sluice.error.SluiceException;
+import io.sluice.index.document.Amendment;
+import io.sluice.index.document.Amendment.Edit;
+import io.sluice.index.document.IndexedBy;
+import io.sluice.json.RawJson;
+import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.ParsedDocument;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.SourceEdits;
+import io.sluice.write.Condition;
+import io.sluice.write.Document;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.Outcome.Result;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.lucene.index.IndexableField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what writes do under one version of the mapping. Deciding reads nothing else and changes nothing.
+ *
+ * @param mayAmend if not, every write is indexed whole
+ */
+record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
+    /** A whole document whose length has changed by more is not worth comparing with the one that it replaces. */
+    private static final int MAX_GROWTH_BYTES = 64;
+
+    /** A source with less room than this to grow must be read before each change, in case that takes it past the limit. */
+    private static final int ROOM_TO_GROW_BYTES = 1 << 20;
+
+    /**
+     * What an update says, if it only gives values to top-level fields that can be amended. If the document has one value
+     * in each and all of them change, its source can add nothing to the decision.
+     */
+    @Nullable
+    List<Edit> plainEditsOf(Operation operation) {
+        return mayAmend && operation.action() instanceof Operation.Update update && !update.returnSource()
+                ? SourceEdits.ofTopLevel(update.changes(), schema)
+                : null;
+    }
+
+    boolean isCurrent(Held held) {
+        return held.indexedBy().mappingVersion() == mappingVersion;
+    }
+
+    /** Decides an update with {@link #plainEditsOf plain edits} of a {@link #isCurrent current} document. */
+    Decision amend(Operation operation, Held held, List<Edit> edits) {
+        Condition condition = operation.condition();
+        if (!condition.allows(held.document())) return new Decision.Answer(condition.conflictWith(held.document()));
+        try {
+            return new Decision.Amend(held.place(), condition.versionAfter(held.document()), null, edits);
+        } catch (SluiceException e) {
+            return new Decision.Answer(new Outcome.Failed(e));
+        }
+    }
+
+    /** What goes with the fields that a mapping has made of a source. */
+    static IndexedBy indexedBy(Schema schema, long mappingVersion, int sourceBytes, List<IndexableField> fields) {
+        boolean hasRoom = sourceBytes < Operation.MAX_SOURCE_BYTES - ROOM_TO_GROW_BYTES;
+        return new IndexedBy(hasRoom ? mappingVersion : IndexedBy.NEVER_CURRENT, schema.shapeOf(fields));
+    }
+
+    /** Whether {@link #decide} would use the source of the document that it finds. */
+    boolean wantsSource(Operation operation) {
+        return operation.action() instanceof Operation.Update
+                || (mayAmend
+                        && operation.action() instanceof Operation.Index
+                        && operation.condition().kind() != Condition.Kind.ABSENT);
+    }
+
+    /** Decides a write, given the document, its delete marker, or null if there is neither. */
+    Decision decide(Operation operation, @Nullable Held held) {
+        try {
+            return switch (operation.action()) {
+                case Operation.Index index -> index(operation, index.source(), held);
+                case Operation.Update update -> update(operation, update, held);
+                case Operation.Delete _ -> delete(operation.condition(), documentOf(held));
+                case Operation.Get _ -> throw SluiceException.illegalArgument("a batch cannot both read and write");
+            };
+        } catch (SluiceException e) {
+            return new Decision.Answer(new Outcome.Failed(e));
+        }
+    }
+
+    private Decision index(Operation operation, byte[] source, @Nullable Held held) {
+        Document current = documentOf(held);
+        if (!operation.condition().allows(current))
+            return new Decision.Answer(operation.condition().conflictWith(current));
+        byte[] old =
+                current == null || !Objects.equals(current.routing(), operation.routing()) ? null : current.source();
+        return put(operation, operation.routing(), source, held, old == null ? null : editsOfResent(old, source));
+    }
+
+    /** Many feeds send a whole listing again for a new price. */
+    private @Nullable List<Edit> editsOfResent(byte[] old, byte[] source) {
+        if (!mayAmend || Math.abs(old.length - source.length) > MAX_GROWTH_BYTES) return null;
+        if (Arrays.equals(old, source)) return List.of();
+        try {
+            List<Edit> edits = SourceEdits.between(
+                    RawJson.of(old).members(), RawJson.of(source).members(), schema, false);
+            return edits != null && Arrays.equals(Amendment.edited(old, edits), source) ? edits : null;
+        } catch (SluiceException malformed) {
+            // Indexing it gives the error that clients expect.
+            return null;
+        }
+    }
+
+    private Decision update(Operation operation, Operation.Update update, @Nullable Held held) {
+        Document current = documentOf(held);
+        byte[] old = current == null ? null : current.source();
+        if (current == null || old == null) {
+            byte[] upsert = update.upsert();
+            return upsert == null ? new Decision.Answer(new Outcome.Missing()) : index(operation, upsert, held);
+        }
+        if (!operation.condition().allows(current))
+            return new Decision.Answer(operation.condition().conflictWith(current));
+        Map<String, RawJson> members = RawJson.of(old).members();
+        Map<String, RawJson> merged = new LinkedHashMap<>(members);
+        boolean changed = PartialUpdate.mergeInto(merged, RawJson.of(update.changes()));
+        if (!changed && update.detectNoop()) {
+            return new Decision.Answer(
+                    new Outcome.Written(Result.NOOP, current.revision(), update.returnSource() ? old : null));
+        }
+        return put(
+                operation,
+                current.routing(),
+                changed ? RawJson.object(merged).toBytes() : old,
+                held,
+                mayAmend ? SourceEdits.between(members, merged, schema, true) : null);
+    }
+
+    /** Deleting nothing still leaves a marker: the delete may have overtaken the write that it is meant to undo. */
+    private static Decision delete(Condition condition, @Nullable Document current) {
+        if (!condition.allows(current)) return new Decision.Answer(condition.conflictWith(current));
+        return new Decision.Write(
+                exists(current) ? Result.DELETED : Result.NOT_FOUND,
+                condition.versionAfter(current),
+                null,
+                null,
+                List.of(),
+                IndexedBy.UNKNOWN);
+    }
+
+    /**
+     * A document that an older mapping indexed is parsed all the same, since today's might make other fields of it.
+     *
+     * @param edits what makes the new source of the old, or null if it cannot be amended
+     */
+    private Decision put(
+            Operation operation,
+            @Nullable String routing,
+            byte[] source,
+            @Nullable Held held,
+            @Nullable List<Edit> edits) {
+        Operation.requireWithinLimit(operation.id(), source.length);
+        Document current = documentOf(held);
+        long version = operation.condition().versionAfter(current);
+        if (held != null && edits != null && isCurrent(held))
+            return new Decision.Amend(held.place(), version, source, edits);
+        return switch (DocumentParser.parse(schema, operation.id(), source)) {
+            case ParsedDocument.Fields(var fields) -> {
+                IndexedBy today = indexedBy(schema, mappingVersion, source.length, fields);
+                if (held != null && edits != null && held.indexedBy().shape() == today.shape())
+                    yield new Decision.Amend(held.place(), version, source, edits);
+                Result result = exists(current) ? Result.UPDATED : Result.CREATED;
+                yield new Decision.Write(result, version, routing, source, fields, today);
+            }
+            case ParsedDocument.NeedsMapping needed ->
+                new Decision.NeedsMapping(operation.id(), version, routing, source, needed.addition());
+        };
+    }
+
+    private static @Nullable Document documentOf(@Nullable Held held) {
+        return held == null ? null : held.document();
+    }
+
+    private static boolean exists(@Nullable Document current) {
+        return current != null && !current.deleted();
+    }
+}

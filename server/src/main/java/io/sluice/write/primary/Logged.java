@@ -1,0 +1,60 @@
+package io.sluice.write.primary;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.index.document.Amendment.Edit;
+import io.sluice.write.Document;
+import io.sluice.write.Revision;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write as the log holds it: a whole document, a delete, or just the edits that amend a document.
+ *
+ * @param document with edits, it has only its id and revision, and an empty source
+ */
+record Logged(Document document, @Nullable List<Edit> edits) {
+    private static final int DELETED = 0;
+    private static final int WHOLE = 1;
+    private static final int AMENDED = 2;
+
+    static Logged whole(Document document) {
+        return new Logged(document, null);
+    }
+
+    static Logged amended(String id, Revision revision, List<Edit> edits) {
+        return new Logged(new Document(id, revision, null, new byte[0]), edits);
+    }
+
+    static Logged readFrom(Decoder in) {
+        String id = in.string();
+        Revision revision = Revision.readFrom(in);
+        String routing = in.optionalString();
+        return switch (in.count()) {
+            case DELETED -> whole(new Document(id, revision, routing, null));
+            case WHOLE -> whole(new Document(id, revision, routing, in.bytes()));
+            case AMENDED -> amended(id, revision, new Decoder(in.bytes()).list(Logged::readEdit));
+            default -> throw new CorruptDataException("unknown kind of write in a log record");
+        };
+    }
+
+    void writeTo(Encoder out) {
+        document.revision().writeTo(out.string(document.id()));
+        out.optionalString(document.routing());
+        byte[] source = document.source();
+        if (edits != null)
+            out.number(AMENDED)
+                    .bytes(new Encoder().list(edits, Logged::writeEdit).toBytes());
+        else if (source != null) out.number(WHOLE).bytes(source);
+        else out.number(DELETED);
+    }
+
+    private static Edit readEdit(Decoder in) {
+        return new Edit(in.string(), in.number(), in.string(), in.flag());
+    }
+
+    private static void writeEdit(Edit edit, Encoder out) {
+        out.string(edit.field()).number(edit.value()).string(edit.json()).flag(edit.compacts());
+    }
+}
