@@ -20,7 +20,7 @@ async function open(answer) {
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
   page.on("request", (request) => request.url().startsWith(env.SLUICE_URL) || problems.push(request.url()));
-  if (answer) await page.route("**/_cluster/status", (route) => route.fulfill({ json: answer }));
+  if (answer) await page.route("**/_cluster/status", (route) => route.fulfill({ json: answer() }));
   await page.goto(`${env.SLUICE_URL}/_status`);
   await page.locator(".shards").first().waitFor();
   return { page, problems };
@@ -50,14 +50,26 @@ function cluster(name, shards) {
     status: "green",
     node: name,
     controller: name,
+    causes: [name],
+    traffic: {},
     nodes: [{ name, zone: name, answers: false, draining: false }],
     indices: [{ name, status: "green", aliases: [name], shards: Array.from({ length: shards }, shard) }],
   };
 }
 
+const figure = (page, title) => page.locator(".tiles section", { hasText: title }).locator("strong");
+
 test("a real cluster's refusing replica comes first, with its reason", async () => {
   const { page, problems } = await open();
   assert.equal(await page.locator("#health").textContent(), "yellow");
+  assert.equal(
+    await page.locator("#causes").innerText(),
+    `The blob store cannot be reached: 1 copy refuses searches, on ${env.SLUICE_CUT_OFF}.`,
+  );
+  assert.equal(
+    await figure(page, "Worst lag").innerText(),
+    await page.locator("#worst tr").nth(1).locator("td").nth(3).innerText(),
+  );
   assert.equal(await page.locator(".shards .refusing").count(), 1);
   assert.match(await page.locator("#worst tr").nth(1).innerText(), new RegExp(`${env.SLUICE_CUT_OFF}\\s+refusing`));
   assert.match(await page.locator("#shard").innerText(), /refuses searches/);
@@ -68,7 +80,7 @@ test("a real cluster's refusing replica comes first, with its reason", async () 
 });
 
 test("1,600 copies fit on one screen, and a click shows a shard", async () => {
-  const { page, problems } = await open(cluster("catalog", 400));
+  const { page, problems } = await open(() => cluster("catalog", 400));
   assert.equal(await page.locator(".shards .fresh").count(), 1600);
   const last = page.locator(".shards button").last();
   const box = await last.boundingBox();
@@ -78,9 +90,30 @@ test("1,600 copies fit on one screen, and a click shows a shard", async () => {
   assert.deepEqual(problems, []);
 });
 
+test("rates and latencies are those of all nodes, and a restart takes nothing off them", async () => {
+  let poll = 0;
+  const totals = (seconds) => ({
+    uptime_millis: 1000 * seconds,
+    searches: {
+      ...{ done: 100 * seconds, invalid: 0, rejected: 2 * seconds, failed: seconds, answered: 100 * seconds },
+      answered_within_millis: { 5: 60 * seconds, 50: 98 * seconds, 300: 100 * seconds },
+    },
+    writes: { done: 0, invalid: 0, rejected: 0, failed: 0, answered: 0, answered_within_millis: {} },
+  });
+  const { page, problems } = await open(() => {
+    poll++;
+    return { ...cluster("a", 1), traffic: { a: totals(poll), b: totals(70 + poll), restarting: totals(1000 - poll) } };
+  });
+  await figure(page, "Searches a second").getByText("200").waitFor();
+  assert.equal(await figure(page, "Search latency").innerText(), "≤ 300 ms");
+  assert.match(await page.locator("#traffic").innerText(), /median ≤ 5 ms[^]*2.0 failed, 4.0 rejected, 0 invalid/);
+  assert.equal(await figure(page, "Write latency").innerText(), "–");
+  assert.deepEqual(problems, []);
+});
+
 test("names stay text", async () => {
   const name = `"><b id="bold">&amp;</b>`;
-  const { page } = await open(cluster(name, 1));
+  const { page } = await open(() => cluster(name, 1));
   assert.equal(await page.locator("#bold").count(), 0);
   assert.ok((await page.locator("#indices h2").textContent()).startsWith(name));
 });

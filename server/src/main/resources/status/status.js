@@ -1,6 +1,9 @@
 // Draws /_cluster/status. Text from the cluster enters the page only as text nodes.
+import { noteTraffic, recentTraffic } from "./traffic.js";
+
 const POLL_MILLIS = 2000;
 const WORST_ROWS = 12;
+const CAUSES_SHOWN = 3;
 /** The controller hands out shares this large when the store has no cap. */
 const UNCAPPED_SHARE = 1e6;
 const LOOKS_WORST_FIRST = ["refusing", "missing", "late", "loading", "behind", "fresh"];
@@ -43,6 +46,38 @@ function look(copy) {
 
 const wanted = (...names) => names.some((name) => name?.includes(byId("filter").value.trim()));
 
+const tile = ([title, value, detail, alarming]) =>
+  element(
+    "section",
+    { className: alarming ? "alarming" : "" },
+    note(title),
+    element("strong", {}, value),
+    note(detail),
+  );
+
+function trafficTiles(kind, one, many) {
+  const rate = (value) => (value > 0 && value < 10 ? value.toFixed(1) : whole(value));
+  const latency = (millis) =>
+    millis === Infinity ? "over 30 s" : millis < 1000 ? `≤ ${millis} ms` : `≤ ${seconds(millis)}`;
+  const now = recentTraffic(kind);
+  const errors = now && now.failed + now.rejected + now.invalid;
+  const median = now?.within(0.5);
+  return [
+    [`${many} a second`, rate(now?.done), "over the last 10 s"],
+    [
+      `${one} latency, p99`,
+      median ? latency(now.within(0.99)) : "–",
+      median ? `median ${latency(median)}` : "no answers",
+    ],
+    [
+      `${one} errors a second`,
+      rate(errors),
+      ["failed", "rejected", "invalid"].map((outcome) => `${rate(now?.[outcome])} ${outcome}`).join(", "),
+      errors > 0,
+    ],
+  ];
+}
+
 function drawTiles(shards, copies) {
   const count = (state) => copies.filter((copy) => copy.state === state).length;
   const served = copies.filter((copy) => copy.proof_age_millis !== undefined);
@@ -54,7 +89,12 @@ function drawTiles(shards, copies) {
       `${whole(count("serving"))} of ${whole(copies.length)}`,
       ["refusing", "loading", "missing"].map((state) => `${count(state)} ${state}`).join(", "),
     ],
-    ["Worst lag", seconds(Math.max(0, ...served.map((copy) => copy.lag_millis))), "a copy refuses searches at 10 s"],
+    [
+      "Worst lag",
+      seconds(served.length > 0 ? Math.max(...served.map((copy) => copy.lag_millis)) : undefined),
+      "a copy refuses searches at 10 s",
+      count("refusing") > 0,
+    ],
     [
       "Store requests a second",
       whole(used),
@@ -71,11 +111,9 @@ function drawTiles(shards, copies) {
       `${whole(shards.length)} shards, ${size(sum(shards, (shard) => shard.copies[0].bytes))}`,
     ],
   ];
-  byId("tiles").replaceChildren(
-    ...tiles.map(([title, value, detail]) =>
-      element("section", {}, note(title), element("strong", {}, value), note(detail)),
-    ),
-  );
+  byId("tiles").replaceChildren(...tiles.map(tile));
+  const traffic = [...trafficTiles("searches", "Search", "Searches"), ...trafficTiles("writes", "Write", "Writes")];
+  byId("traffic").replaceChildren(...traffic.map(tile));
 }
 
 function shardButton(index, shard) {
@@ -152,8 +190,9 @@ function drawWorst(copies) {
 
 function nodeState(node) {
   if (!node.answers) return marked("missing", "no answer");
-  if (node.problems.length > 0) return marked("refusing", node.problems.join(". "));
-  if (node.store_failing_millis > 3000) return marked("refusing", "cannot reach the store");
+  const problems = node.problems.map((problem) => element("p", { className: "note" }, problem));
+  if (node.store_failing_millis > 3000) return [...marked("refusing", "cannot reach the store"), ...problems];
+  if (problems.length > 0) return [...marked("refusing", "has a problem"), ...problems];
   if (node.draining) return marked("loading", "draining");
   return marked("fresh", node.name === cluster.controller ? "controller" : "up");
 }
@@ -192,6 +231,7 @@ function draw() {
     .filter((copy) => wanted(copy.shard, copy.node))
     .sort((a, b) => rank(a) - rank(b) || (b.lag_millis ?? 0) - (a.lag_millis ?? 0));
   Object.assign(byId("health"), { className: `badge ${cluster.status}`, textContent: cluster.status });
+  byId("causes").replaceChildren(...cluster.causes.slice(0, CAUSES_SHOWN).map((cause) => element("p", {}, cause)));
   drawTiles(shards, copies);
   drawIndices();
   drawShard(shards.find((shard) => shard.name === (chosen ?? worst[0]?.shard)));
@@ -210,6 +250,7 @@ async function poll() {
     const answer = await fetch(`${location.origin}/_cluster/status`, { signal: AbortSignal.timeout(10_000) });
     if (!answer.ok) throw new Error(`HTTP ${answer.status}`);
     cluster = await answer.json();
+    noteTraffic(cluster.traffic);
     byId("source").textContent = `as seen from ${cluster.node} at ${new Date().toLocaleTimeString()}`;
     draw();
     showError("");

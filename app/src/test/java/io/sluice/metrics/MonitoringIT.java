@@ -82,7 +82,7 @@ class MonitoringIT {
                 .as("it still routes to other copies")
                 .isEqualTo(200);
         assertThat(Script.run("status", "--url", CLUSTER.url(primary)).failure())
-                .contains("is yellow")
+                .startsWith("The blob store cannot be reached: 1 copy refuses searches, on " + replica).contains("is yellow")
                 .containsPattern(replica + " +refusing");
         checkPage(primary, replica);
 
@@ -93,6 +93,32 @@ class MonitoringIT {
     }
 
     @Test
+    void inAStoreOutageIdleCopiesShowHowStaleTheyMayBeAndWhy() {
+        CLUSTER.storeFaults("{\"outage\": \"refuse\"}");
+        eventually(() -> {
+            JsonNode status = CLUSTER.get("/_cluster/status").ok();
+            assertThat(status.path("indices").findValuesAsText("state")).containsOnly("refusing");
+            assertThat(status.findValues("lag_millis")).allMatch(lag -> lag.asLong() > 9_000);
+            assertThat(status.at("/causes/0").asText()).startsWith("The blob store cannot be reached: 3 copies refuse");
+        });
+    }
+
+    @Test
+    void checkpointNumbersRunOnThroughAFailoverSoTheirDifferenceIsHowFarACopyIsBehind() {
+        for (int i = 0; i < 10; i++) CLUSTER.call("PUT", "/items/_doc/early?refresh=true", "{}").ok();
+        JsonNode before = CLUSTER.get("/_cluster/status").ok().at("/indices/0/shards/0");
+        String old = CLUSTER.primaryOf("items", 0);
+        String other = CLUSTER.nodesHolding("items", 0, false).getFirst();
+        CLUSTER.kill(old);
+        CLUSTER.callOn(other, "PUT", "/items/_doc/early?refresh=true", "{}").ok();
+        JsonNode after = CLUSTER.callOn(other, "GET", "/items/_count?checkpoints", "").ok().at("/checkpoints/0");
+        CLUSTER.start(old);
+        assertThat(after.path("term").asLong()).isGreaterThan(before.path("term").asLong());
+        assertThat(after.path("number").asLong()).isGreaterThan(before.path("checkpoint").asLong());
+    }
+
+    @Test
+    @Order(2)
     void aFencedWriterIsCounted() {
         String old = CLUSTER.primaryOf("items", 0);
         // A head may be written for other reasons, but the one after a pack names a new manifest.
@@ -127,6 +153,20 @@ class MonitoringIT {
         eventually(() -> assertThat(
                         scrape("node-1").map(line -> line.split("[{ ]", 2)[0]).distinct())
                 .containsAll(named));
+    }
+
+    @Test
+    void theStatusCountsEachItemOfABulkOrMultiSearchOnTheNodeThatTookIt() {
+        CLUSTER.createIndex("counted", "{\"mappings\": {\"dynamic\": \"strict\"}}");
+        JsonNode before = CLUSTER.callOn("node-1", "GET", "/_cluster/status", "").ok().at("/traffic/node-2");
+        CLUSTER.callOn("node-2", "POST", "/counted/_bulk?filter_path=errors", "{\"index\":{}}\n{}\n".repeat(3) + "{\"index\":{}}\n{\"a\":1}\n").ok();
+        CLUSTER.callOn("node-2", "POST", "/counted/_msearch", "{}\n{}\n{}\n{\"sort\":\"absent\"}\n").ok();
+        CLUSTER.callOn("node-2", "GET", "/counted/_count", "").ok();
+        JsonNode after = CLUSTER.callOn("node-1", "GET", "/_cluster/status", "").ok().at("/traffic/node-2");
+        Map.of("/writes/done", 3, "/writes/invalid", 1, "/writes/answered", 1, "/searches/done", 2, "/searches/invalid", 1,
+                        "/searches/answered_within_millis/30000", 2)
+                .forEach((path, growth) -> assertThat(after.at(path).asInt() - before.at(path).asInt()).as(path).isEqualTo(growth));
+        CLUSTER.call("DELETE", "/counted", "").ok();
     }
 
     @Test

@@ -35,7 +35,8 @@ public final class StatusCommand implements Callable<Integer> {
         try (Connection connection = Connection.open(servers)) {
             cluster = connection.call("GET", "/_cluster/status");
         }
-        String status = cluster.path("status").asText();
+        cluster.path("causes").forEach(cause -> System.out.println(Text.printable(cause.asText())));
+String status = cluster.path("status").asText();
         String controller = cluster.path("controller").asText();
         System.out.printf(
                 "The cluster is %s. %s%n%n",

@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.metrics.TrafficTotals;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
@@ -175,7 +176,7 @@ final class Node {
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, memory);
         brake.watch(searches::delayNanos);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
-        admin = new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes);
+        admin = new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes, new TrafficTotals(meters));
         List<Route> routes = routes(schemas, writes, searches);
 
         warmUp.awaitOpeningRounds();

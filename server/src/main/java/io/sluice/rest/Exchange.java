@@ -302,7 +302,7 @@ final class Exchange {
         services.running().remove(this);
         if (body != null) body.discard();
         memory.close();
-        services.metrics().record(routeName, answer.status(), System.nanoTime() - startNanos);
+        services.metrics().record(routeName, answer.status(), System.nanoTime() - startNanos, answer.itemStatuses());
         if (clientLeft) return;
         HttpServerResponse response = http.response().setStatusCode(answer.status());
         response.putHeader(HttpHeaders.CONTENT_TYPE, answer.contentType());

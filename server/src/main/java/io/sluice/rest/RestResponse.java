@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An answer. The server applies {@code filter_path}, {@code pretty} and gzip, and drops the body for HEAD.
  */
-public record RestResponse(int status, String contentType, byte[] body, LastCheck lastCheck) {
+public record RestResponse(int status, String contentType, byte[] body, LastCheck lastCheck, int[] itemStatuses) {
     /** Made just before the answer is written. */
     public interface LastCheck {
         /** What to wait for and send in the answer's place, or null if the answer still holds. */
@@ -21,11 +21,16 @@ public record RestResponse(int status, String contentType, byte[] body, LastChec
     public static final String TEXT = "text/plain; charset=UTF-8";
 
     public RestResponse(int status, String contentType, byte[] body) {
-        this(status, contentType, body, () -> null);
+        this(status, contentType, body, () -> null, new int[0]);
     }
 
     public RestResponse withLastCheck(LastCheck check) {
-        return new RestResponse(status, contentType, body, check);
+        return new RestResponse(status, contentType, body, check, itemStatuses);
+    }
+
+    /** For the metrics, of an answer whose items succeed or fail by themselves. */
+    public RestResponse withItems(int[] statuses) {
+        return new RestResponse(status, contentType, body, lastCheck, statuses);
     }
 
     public static RestResponse ok(JsonNode tree) {

@@ -1,5 +1,6 @@
 package io.sluice.rest.admin;
 
+import io.sluice.metrics.TrafficTotals;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
@@ -39,11 +40,11 @@ public final class AdminEndpoints {
             Transport transport,
             Schemas schemas,
             LocalCopies copies,
-            WriteRouter writes) {
+            WriteRouter writes, TrafficTotals traffic) {
         IndexResolver resolver = new IndexResolver(catalogs);
         CatalogEditor editor = new CatalogEditor(catalogs);
         health = new HealthWatch(catalogs, admin);
-        NodeReports reports = new NodeReports(cluster, transport, copies);
+        NodeReports reports = new NodeReports(cluster, transport, copies, traffic);
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
         routes = Stream.of(
                         new IndexEndpoints(resolver, editor, lifecycle, schemas).routes(),
@@ -51,7 +52,7 @@ public final class AdminEndpoints {
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),
                         new HealthEndpoint(health).routes(),
-                        new StatusEndpoints(cluster, health).routes(),
+                        new StatusEndpoints(cluster, health, reports).routes(),
                         new PlacementEndpoints(resolver, cluster, admin, health).routes(),
                         new NodeEndpoints(catalogs, cluster, reports).routes(),
                         new CatEndpoints(catalogs, health, reports).routes())

@@ -100,8 +100,8 @@ final class WriteEndpoints {
                     out.writeArrayFieldStart("items");
                     for (WriteRequest write : writes) writeItem(out, write, forced);
                     out.writeEndArray();
-                    return 200;
-                }));
+return 200;
+}).withItems(writes.stream().map(WriteRequest::error).mapToInt(error -> error == null ? 200 : error.status()).toArray()));
     }
 
     private static void writeItem(JsonGenerator out, WriteRequest write, boolean forcedRefresh) throws IOException {

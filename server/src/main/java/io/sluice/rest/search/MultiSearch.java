@@ -105,21 +105,22 @@ final class MultiSearch {
 
     private RestResponse render() {
         Map<Integer, Answer.AgeLimit> limits = new HashMap<>();
+int[] statuses = new int[answers.size()];
         try {
             JsonOutput out = new JsonOutput(1_024, memory);
             out.json().writeStartObject();
             out.json().writeNumberField("took", started.ageMillis());
             out.json().writeArrayFieldStart("responses");
-            for (int i = 0; i < answers.size(); i++) out.raw(render(i, limits));
+            for (int i = 0; i < answers.size(); i++) out.raw(render(i, limits, statuses));
             out.json().writeEndArray();
             out.json().writeEndObject();
-            return RestResponse.json(200, out.finish()).withLastCheck(() -> replaceOutdated(limits));
+            return RestResponse.json(200, out.finish()).withItems(statuses).withLastCheck(() -> replaceOutdated(limits));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private byte[] render(int i, Map<Integer, Answer.AgeLimit> limits) {
+    private byte[] render(int i, Map<Integer, Answer.AgeLimit> limits, int[] statuses) {
         if (response.isDone()) throw new CancellationException();
         try {
             Answer.Rendered rendered = answers.get(i).join().render();
@@ -127,9 +128,12 @@ final class MultiSearch {
             // The status takes the place of the closing brace.
             byte[] item = Arrays.copyOf(rendered.body(), rendered.body().length - 1 + STATUS_OK.length);
             System.arraycopy(STATUS_OK, 0, item, rendered.body().length - 1, STATUS_OK.length);
-            return item;
-        } catch (RuntimeException e) {
-            return Json.toBytes(Errors.body(Errors.explain(e)));
+            statuses[i] = 200;
+return item;
+} catch (RuntimeException e) {
+SluiceException error = Errors.explain(e);
+statuses[i] = error.status();
+return Json.toBytes(Errors.body(error));
         }
     }
 

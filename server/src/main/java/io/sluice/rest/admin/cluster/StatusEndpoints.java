@@ -1,5 +1,9 @@
 package io.sluice.rest.admin.cluster;
 
+import io.sluice.rest.admin.health.Causes;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import io.sluice.rest.admin.health.NodeReports;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.cluster.ClusterView;
@@ -23,16 +27,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The status page, and the one answer that it and {@code sluice status} are drawn from. */
-public record StatusEndpoints(ClusterView cluster, HealthWatch watch) {
+public record StatusEndpoints(ClusterView cluster, HealthWatch watch, NodeReports reports) {
     public List<Route> routes() {
         return List.of(
                 Route.named("cluster.status", Role.READ)
                         .on("GET", "/_cluster/status")
                         .to(_ -> watch.now(IndexExpression.EVERYTHING)
-                                .thenApply(health -> RestResponse.ok(describe(health)))),
+                                .thenCombine(reports.traffic(liveNodes()), (health, traffic) -> RestResponse.ok(describe(health, traffic)))),
                 file("/_status", "index.html", "text/html"),
                 file("/_status/status.css", "status.css", "text/css"),
-                file("/_status/status.js", "status.js", "text/javascript"));
+                file("/_status/traffic.js", "traffic.js", "text/javascript"),
+file("/_status/status.js", "status.js", "text/javascript"));
     }
 
     private static Route file(String path, String name, String type) {
@@ -47,12 +52,18 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch) {
         }
     }
 
-    private ObjectNode describe(ClusterHealth health) {
+    private List<String> liveNodes() {
+        return cluster.layout().nodes().values().stream().filter(Layout.Member::alive).map(Layout.Member::name).toList();
+    }
+
+    private ObjectNode describe(ClusterHealth health, Map<String, JsonNode> traffic) {
         ObjectNode answer = Json.object()
                 .put("status", health.status().toString())
                 .put("node", cluster.localNode())
                 .put("controller", health.layout().controller());
-        ArrayNode nodes = answer.putArray("nodes");
+        Causes.of(health).forEach(answer.putArray("causes")::add);
+answer.putObject("traffic").setAll(traffic);
+ArrayNode nodes = answer.putArray("nodes");
         health.layout()
                 .nodes()
                 .values()
@@ -114,11 +125,8 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch) {
 
     /** OpenSearch's INITIALIZING covers both a new copy and a stale one, which an operator must tell apart. */
     private static String state(Copy copy) {
-        NodeStatus.CopyStatus status = copy.status();
         if (copy.node() == null) return "missing";
         if (copy.active()) return "serving";
-        return status != null && !status.serving() && status.proofAgeMillis() != NodeStatus.CopyStatus.NO_PROOF
-                ? "refusing"
-                : "loading";
+return copy.refuses() ? "refusing" : "loading";
     }
 }

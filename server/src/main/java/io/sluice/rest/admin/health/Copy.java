@@ -38,6 +38,11 @@ public record Copy(
         return status != null && status.serving();
     }
 
+    /** Whether it has served before and does not now. */
+    public boolean refuses() {
+        return status != null && !status.serving() && status.proofAgeMillis() != NodeStatus.CopyStatus.NO_PROOF;
+    }
+
     public long sizeBytes() {
         return status == null ? 0 : status.sizeBytes();
     }

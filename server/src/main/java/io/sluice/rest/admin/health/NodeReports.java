@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.health;
 
+import io.sluice.metrics.TrafficTotals;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.cluster.ClusterView;
@@ -17,12 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Collects from every live node the figures that placement has no use for: document counts and process statistics. */
+/** Collects from every live node the figures that placement has no use for: document counts, traffic and process statistics. */
 public final class NodeReports {
     private static final Transport.Action DOCS = new Transport.Action("admin.docs", Transport.Lane.CONTROL);
     private static final Transport.Action PROCESS = new Transport.Action("admin.process", Transport.Lane.CONTROL);
 
-    private final ClusterView cluster;
+    private static final Transport.Action TRAFFIC = new Transport.Action("admin.traffic", Transport.Lane.CONTROL);
+
+private final ClusterView cluster;
     private final Transport transport;
     private final LocalCopies copies;
 
@@ -69,11 +72,12 @@ public final class NodeReports {
         }
     }
 
-    public NodeReports(ClusterView cluster, Transport transport, LocalCopies copies) {
-        this.cluster = cluster;
+    public NodeReports(ClusterView cluster, Transport transport, LocalCopies copies, TrafficTotals traffic) {
+this.cluster = cluster;
         this.transport = transport;
         this.copies = copies;
-        transport.register(DOCS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(localDocs())));
+        transport.register(TRAFFIC, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(traffic.read())));
+transport.register(DOCS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(localDocs())));
         transport.register(PROCESS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(ProcessStats.read())));
     }
 
@@ -84,6 +88,11 @@ public final class NodeReports {
     /** See {@link ProcessStats}. */
     public CompletableFuture<Map<String, JsonNode>> processes(Collection<String> nodes) {
         return ask(PROCESS, nodes);
+    }
+
+    /** See {@link TrafficTotals}. */
+    public CompletableFuture<Map<String, JsonNode>> traffic(Collection<String> nodes) {
+        return ask(TRAFFIC, nodes);
     }
 
     /** A node that does not answer in time is left out. */

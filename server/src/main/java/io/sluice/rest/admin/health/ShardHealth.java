@@ -142,10 +142,10 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer) {
                 : 0;
     }
 
-    /** A copy that refuses cannot show how far behind it is, so it counts as stale since its last proof. */
+    /** A copy that refuses though it has the newest checkpoint known, as in a store outage, may be stale since its last proof. */
     public long lagMillis(CopyStatus status) {
-        if (!status.serving()) return Math.max(status.lagMillis(), status.proofAgeMillis());
-        return checkpointsBehind(status) == 0 ? 0 : status.worstLagMillis();
+        if (checkpointsBehind(status) > 0) return status.worstLagMillis();
+        return status.serving() ? 0 : Math.max(0, status.proofAgeMillis());
     }
 
     /** The newest checkpoint that any node knows of. */
