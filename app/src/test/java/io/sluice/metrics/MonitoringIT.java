@@ -82,7 +82,8 @@ class MonitoringIT {
                 .as("it still routes to other copies")
                 .isEqualTo(200);
         assertThat(Script.run("status", "--url", CLUSTER.url(primary)).failure())
-                .startsWith("The blob store cannot be reached: 1 copy refuses searches, on " + replica).contains("is yellow")
+                .startsWith("The blob store cannot be reached: 1 copy refuses searches, on " + replica)
+                .contains("is yellow")
                 .containsPattern(replica + " +refusing");
         checkPage(primary, replica);
 
@@ -105,16 +106,21 @@ class MonitoringIT {
 
     @Test
     void checkpointNumbersRunOnThroughAFailoverSoTheirDifferenceIsHowFarACopyIsBehind() {
-        for (int i = 0; i < 10; i++) CLUSTER.call("PUT", "/items/_doc/early?refresh=true", "{}").ok();
+        for (int i = 0; i < 10; i++)
+            CLUSTER.call("PUT", "/items/_doc/early?refresh=true", "{}").ok();
         JsonNode before = CLUSTER.get("/_cluster/status").ok().at("/indices/0/shards/0");
         String old = CLUSTER.primaryOf("items", 0);
         String other = CLUSTER.nodesHolding("items", 0, false).getFirst();
         CLUSTER.kill(old);
         CLUSTER.callOn(other, "PUT", "/items/_doc/early?refresh=true", "{}").ok();
-        JsonNode after = CLUSTER.callOn(other, "GET", "/items/_count?checkpoints", "").ok().at("/checkpoints/0");
+        JsonNode after = CLUSTER.callOn(other, "GET", "/items/_count?checkpoints", "")
+                .ok()
+                .at("/checkpoints/0");
         CLUSTER.start(old);
-        assertThat(after.path("term").asLong()).isGreaterThan(before.path("term").asLong());
-        assertThat(after.path("number").asLong()).isGreaterThan(before.path("checkpoint").asLong());
+        assertThat(after.path("term").asLong())
+                .isGreaterThan(before.path("term").asLong());
+        assertThat(after.path("number").asLong())
+                .isGreaterThan(before.path("checkpoint").asLong());
     }
 
     @Test
@@ -158,14 +164,36 @@ class MonitoringIT {
     @Test
     void theStatusCountsEachItemOfABulkOrMultiSearchOnTheNodeThatTookIt() {
         CLUSTER.createIndex("counted", "{\"mappings\": {\"dynamic\": \"strict\"}}");
-        JsonNode before = CLUSTER.callOn("node-1", "GET", "/_cluster/status", "").ok().at("/traffic/node-2");
-        CLUSTER.callOn("node-2", "POST", "/counted/_bulk?filter_path=errors", "{\"index\":{}}\n{}\n".repeat(3) + "{\"index\":{}}\n{\"a\":1}\n").ok();
-        CLUSTER.callOn("node-2", "POST", "/counted/_msearch", "{}\n{}\n{}\n{\"sort\":\"absent\"}\n").ok();
+        JsonNode before =
+                CLUSTER.callOn("node-1", "GET", "/_cluster/status", "").ok().at("/traffic/node-2");
+        CLUSTER.callOn(
+                        "node-2",
+                        "POST",
+                        "/counted/_bulk?filter_path=errors",
+                        "{\"index\":{}}\n{}\n".repeat(3) + "{\"index\":{}}\n{\"a\":1}\n")
+                .ok();
+        CLUSTER.callOn("node-2", "POST", "/counted/_msearch", "{}\n{}\n{}\n{\"sort\":\"absent\"}\n")
+                .ok();
         CLUSTER.callOn("node-2", "GET", "/counted/_count", "").ok();
-        JsonNode after = CLUSTER.callOn("node-1", "GET", "/_cluster/status", "").ok().at("/traffic/node-2");
-        Map.of("/writes/done", 3, "/writes/invalid", 1, "/writes/answered", 1, "/searches/done", 2, "/searches/invalid", 1,
-                        "/searches/answered_within_millis/30000", 2)
-                .forEach((path, growth) -> assertThat(after.at(path).asInt() - before.at(path).asInt()).as(path).isEqualTo(growth));
+        JsonNode after =
+                CLUSTER.callOn("node-1", "GET", "/_cluster/status", "").ok().at("/traffic/node-2");
+        Map.of(
+                        "/writes/done",
+                        3,
+                        "/writes/invalid",
+                        1,
+                        "/writes/answered",
+                        1,
+                        "/searches/done",
+                        2,
+                        "/searches/invalid",
+                        1,
+                        "/searches/answered_within_millis/30000",
+                        2)
+                .forEach((path, growth) -> assertThat(
+                                after.at(path).asInt() - before.at(path).asInt())
+                        .as(path)
+                        .isEqualTo(growth));
         CLUSTER.call("DELETE", "/counted", "").ok();
     }
 

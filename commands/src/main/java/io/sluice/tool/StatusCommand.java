@@ -36,7 +36,7 @@ public final class StatusCommand implements Callable<Integer> {
             cluster = connection.call("GET", "/_cluster/status");
         }
         cluster.path("causes").forEach(cause -> System.out.println(Text.printable(cause.asText())));
-String status = cluster.path("status").asText();
+        String status = cluster.path("status").asText();
         String controller = cluster.path("controller").asText();
         System.out.printf(
                 "The cluster is %s. %s%n%n",

@@ -1,18 +1,18 @@
 package io.sluice.metrics;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.sluice.json.Json;
 import java.lang.management.ManagementFactory;
-import io.micrometer.core.instrument.MeterRegistry;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Meter;
-import io.micrometer.core.instrument.Timer;
-import io.micrometer.core.instrument.distribution.CountAtBucket;
+import java.util.concurrent.TimeUnit;
 
 /** What clients have asked of this node since it started, summed from its {@link RequestMetrics}. Two readings give a rate. */
 public record TrafficTotals(MeterRegistry registry) {
@@ -20,7 +20,8 @@ public record TrafficTotals(MeterRegistry registry) {
     private static final Set<String> WRITES = Set.of("bulk", "index", "create", "update", "delete");
 
     public ObjectNode read() {
-        ObjectNode totals = Json.object().put("uptime_millis", ManagementFactory.getRuntimeMXBean().getUptime());
+        ObjectNode totals = Json.object()
+                .put("uptime_millis", ManagementFactory.getRuntimeMXBean().getUptime());
         sum(SEARCHES, totals.putObject("searches"));
         sum(WRITES, totals.putObject("writes"));
         return totals;
@@ -28,19 +29,24 @@ public record TrafficTotals(MeterRegistry registry) {
 
     private void sum(Set<String> routes, ObjectNode out) {
         out.put("done", 0).put("invalid", 0).put("rejected", 0).put("failed", 0);
-        for (Counter items : registry.find(RequestMetrics.ITEMS).tag("route", routes::contains).counters()) {
+        for (Counter items : registry.find(RequestMetrics.ITEMS)
+                .tag("route", routes::contains)
+                .counters()) {
             String outcome = outcomeOf(items);
             out.put(outcome, out.path(outcome).asLong() + (long) items.count());
         }
         long requests = 0;
         SortedMap<Long, Long> within = new TreeMap<>();
-        for (Timer timer : registry.find(RequestMetrics.REQUESTS).tag("route", routes::contains).timers()) {
+        for (Timer timer : registry.find(RequestMetrics.REQUESTS)
+                .tag("route", routes::contains)
+                .timers()) {
             // Refusals are quick, and would make an overloaded node look fast.
             if (!outcomeOf(timer).equals("done")) continue;
             var snapshot = timer.takeSnapshot();
             requests += snapshot.count();
             for (CountAtBucket bucket : snapshot.histogramCounts()) {
-                if (Double.isFinite(bucket.bucket())) within.merge(Math.round(bucket.bucket(TimeUnit.MILLISECONDS)), (long) bucket.count(), Long::sum);
+                if (Double.isFinite(bucket.bucket()))
+                    within.merge(Math.round(bucket.bucket(TimeUnit.MILLISECONDS)), (long) bucket.count(), Long::sum);
             }
         }
         ObjectNode buckets = out.put("answered", requests).putObject("answered_within_millis");

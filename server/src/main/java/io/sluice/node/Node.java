@@ -1,6 +1,5 @@
 package io.sluice.node;
 
-import io.sluice.metrics.TrafficTotals;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
@@ -27,6 +26,7 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.metrics.MeteredStore;
 import io.sluice.metrics.Metrics;
 import io.sluice.metrics.NodeMetrics;
+import io.sluice.metrics.TrafficTotals;
 import io.sluice.probe.ConditionWatch;
 import io.sluice.probe.WriteTrials;
 import io.sluice.replication.Replication;
@@ -176,7 +176,8 @@ final class Node {
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, memory);
         brake.watch(searches::delayNanos);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
-        admin = new AdminEndpoints(catalog, cluster, cluster.admin(), transport, schemas, copies, writes, new TrafficTotals(meters));
+        admin = new AdminEndpoints(
+                catalog, cluster, cluster.admin(), transport, schemas, copies, writes, new TrafficTotals(meters));
         List<Route> routes = routes(schemas, writes, searches);
 
         warmUp.awaitOpeningRounds();

@@ -21,11 +21,22 @@ record GeoQueries(QueryScope scope) {
             Set.of("boost", "_name", "distance", "distance_type", "validation_method", "ignore_unmapped", "type");
     private static final Pattern DISTANCE = Pattern.compile("([0-9.eE+-]++)\\s*+([a-zA-Z]*+)");
 
+    /** OpenSearch reads these two options and then ignores them. Spring Data always asks for a plane. */
+    private enum DistanceType {
+        ARC,
+        PLANE
+    }
+
+    private enum BoxType {
+        MEMORY,
+        INDEXED
+    }
+
     Query distance(JsonNode body, JsonOptions options) {
         String name = fieldName(body, options);
         GeoPoint centre = GeoPoint.parse(options.require(name));
         double metres = metres(options);
-        options.onlyDefault("distance_type", "arc");
+        options.choice("distance_type", DistanceType.ARC);
         return on(name, options, LatLonPoint.newDistanceQuery(name, centre.latitude(), centre.longitude(), metres));
     }
 
@@ -48,6 +59,7 @@ record GeoQueries(QueryScope scope) {
             bottomRight = corner(box, "bottom_right");
         }
         box.finish();
+        options.choice("type", BoxType.MEMORY);
         if (topLeft.latitude() < bottomRight.latitude()) throw box.error("has its top below its bottom");
         return on(
                 name,

@@ -44,8 +44,8 @@ final class Queries {
 
         Boosts(double product) {
             if (product > MAX_BOOST_PRODUCT)
-                throw SluiceException.illegalArgument(
-                        "nested boosts multiply a score by more than " + MAX_BOOST_PRODUCT);
+                throw SluiceException.illegalArgument("a score's boost must be at most " + MAX_BOOST_PRODUCT
+                        + ", with those around it multiplied in");
             this.product = product;
         }
 

@@ -11,23 +11,22 @@ import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 
 /** Lucene's regular expressions. They run as automata, in time that no term can stretch, so only building one needs a limit. */
-final class Regexps {
+public final class Regexps {
     private static final int MAX_LENGTH = 1_000;
 
     /** Lucene writes every counted repeat out before it checks any limit, and joining optional parts takes the square of this. */
     private static final int MAX_PARTS = 1_000;
 
+    /** Lucene's parser calls itself at each one. */
+    private static final int MAX_GROUPS = 256;
+
     private Regexps() {}
 
     static Query compile(MappedField field, String pattern, int syntax, boolean ignoreCase) {
         MappedTerms terms = Patterns.terms(field, "regexp");
-        if (pattern.length() > MAX_LENGTH)
-            throw new IllegalArgumentException("a pattern may have at most " + MAX_LENGTH + " characters");
-        String normalized = terms.term(QueryString.requireFewGroups(pattern)).utf8ToString();
+        String normalized = terms.term(pattern).utf8ToString();
         int matching = ignoreCase ? RegExp.CASE_INSENSITIVE : 0;
-        if (parts(new RegExp(normalized, syntax, matching)) > MAX_PARTS)
-            throw new IllegalArgumentException(
-                    "the pattern has more than " + MAX_PARTS + " parts once its repeats are written out");
+        parse(normalized, syntax);
         return new RegexpQuery(
                 new Term(field.name(), normalized),
                 syntax,
@@ -35,6 +34,19 @@ final class Regexps {
                 RegexpQuery.DEFAULT_PROVIDER,
                 Operations.DEFAULT_DETERMINIZE_WORK_LIMIT,
                 terms.rewriteMethod());
+    }
+
+    /** One that is malformed, or too large to be made into an automaton, is an {@link IllegalArgumentException}. */
+    public static RegExp parse(String pattern, int syntax) {
+        if (pattern.length() > MAX_LENGTH)
+            throw new IllegalArgumentException("the pattern is longer than " + MAX_LENGTH + " characters");
+        if (pattern.chars().filter(character -> character == '(').count() > MAX_GROUPS)
+            throw new IllegalArgumentException("the pattern opens more than " + MAX_GROUPS + " parentheses");
+        RegExp parsed = new RegExp(pattern, syntax);
+        if (parts(parsed) > MAX_PARTS)
+            throw new IllegalArgumentException(
+                    "with its repetitions written out the pattern is longer than " + MAX_PARTS + " characters");
+        return parsed;
     }
 
     /** The operators that {@code flags} turn on. OpenSearch's Java builders send their bits in {@code flags_value}. */

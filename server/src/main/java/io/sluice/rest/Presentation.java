@@ -47,7 +47,8 @@ record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath)
             JsonNode tree = EXACT.readTree(response.body());
             if (itemTraces) addItemTraces(tree);
             return write(response.status(), new FilterPath(filterPath).apply(tree))
-                    .withLastCheck(response.lastCheck()).withItems(response.itemStatuses());
+                    .withLastCheck(response.lastCheck())
+                    .withItems(response.itemStatuses());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -73,6 +73,13 @@ public record RestRequest(String method, Map<String, String> params, byte[] body
                 "parameter [" + name + "] must be one of " + choices + ", and was [" + value + "]");
     }
 
+    /** Accepts a parameter only when it asks for what happens anyway. */
+    public void onlyDefault(String name, String... spellings) {
+        if (has(name) && !List.of(spellings).contains(required(name)))
+            throw SluiceException.illegalArgument("parameter [" + name + "] is supported only as [" + spellings[0]
+                    + "], and was [" + required(name) + "]");
+    }
+
     public int integer(String name, int fallback) {
         long value = number(name, fallback);
         if (value != (int) value) throw notA("int", name, required(name));

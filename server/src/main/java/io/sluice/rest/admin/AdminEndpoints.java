@@ -1,11 +1,11 @@
 package io.sluice.rest.admin;
 
-import io.sluice.metrics.TrafficTotals;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
 import io.sluice.mapping.Schemas;
+import io.sluice.metrics.TrafficTotals;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.Route;
@@ -40,7 +40,8 @@ public final class AdminEndpoints {
             Transport transport,
             Schemas schemas,
             LocalCopies copies,
-            WriteRouter writes, TrafficTotals traffic) {
+            WriteRouter writes,
+            TrafficTotals traffic) {
         IndexResolver resolver = new IndexResolver(catalogs);
         CatalogEditor editor = new CatalogEditor(catalogs);
         health = new HealthWatch(catalogs, admin);

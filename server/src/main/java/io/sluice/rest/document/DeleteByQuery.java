@@ -33,6 +33,21 @@ import org.jspecify.annotations.Nullable;
  * only if it has not changed since.
  */
 final class DeleteByQuery {
+    /** From {@code slices} on, they say how OpenSearch would go about it, and change nothing that is deleted. */
+    static final List<String> PARAMS = List.of(
+            "routing",
+            "conflicts",
+            "max_docs",
+            "refresh",
+            "wait_for_completion",
+            "timeout",
+            "slices",
+            "scroll",
+            "scroll_size",
+            "requests_per_second",
+            "wait_for_active_shards",
+            "request_cache");
+
     private static final int PAGE = 1000;
 
     /** For how long it waits out a primary that is overloaded. */
@@ -44,6 +59,7 @@ final class DeleteByQuery {
     private final long maxDocs;
     private final boolean proceed;
     private final boolean refresh;
+    private final Duration timeout;
     private final long startMillis = System.currentTimeMillis();
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private int status = 200;
@@ -58,7 +74,7 @@ final class DeleteByQuery {
     DeleteByQuery(WriteRouter router, RestRequest request) {
         ObjectNode body = request.json();
         body.fieldNames().forEachRemaining(key -> {
-            if (!List.of("query", "max_docs", "conflicts").contains(key))
+            if (!List.of("query", "max_docs", "conflicts").contains(key) && !isClientsDefault(key, body))
                 throw SluiceException.parsing("[_delete_by_query] does not support [" + key + "]");
         });
         if (!body.has("query")) throw SluiceException.invalid("query is missing");
@@ -67,8 +83,9 @@ final class DeleteByQuery {
             throw SluiceException.illegalArgument(
                     "conflicts may only be \"proceed\" or \"abort\" but was [" + onConflict + "]");
         }
-        if (!request.flag("wait_for_completion", true))
-            throw SluiceException.illegalArgument("[wait_for_completion=false] is not supported");
+        request.onlyDefault("wait_for_completion", "true", "");
+        request.onlyDefault("requests_per_second", "-1", "-1.0");
+        this.timeout = request.duration("timeout", WriteRouter.MAX_WAIT);
         this.router = router;
         this.query = body.get("query");
         this.routing = request.routingKeys();
@@ -81,6 +98,14 @@ final class DeleteByQuery {
         this.proceed = onConflict.equals("proceed");
         this.refresh = request.flag("refresh", false);
         if (maxDocs < 1) throw SluiceException.illegalArgument("[max_docs] must be at least 1");
+    }
+
+    /**
+     * The high-level Java client sends the search that OpenSearch would run. Its {@code size} is only that of a page, so
+     * one that comes alone is refused: whoever wrote it may mean {@code max_docs}.
+     */
+    private static boolean isClientsDefault(String key, ObjectNode body) {
+        return key.equals("_source") || (key.equals("size") && body.has("_source"));
     }
 
     CompletableFuture<RestResponse> start(CompletableFuture<List<IndexTarget>> targets) {
@@ -181,9 +206,8 @@ final class DeleteByQuery {
                 retries++;
                 Thread.sleep(Duration.ofSeconds(1));
             }
-            List<Outcome> outcomes = router.execute(left, WriteRouter.Refresh.NO, WriteRouter.MAX_WAIT)
-                    .join()
-                    .outcomes();
+            List<Outcome> outcomes =
+                    router.execute(left, WriteRouter.Refresh.NO, timeout).join().outcomes();
             List<Item> refused = new ArrayList<>();
             for (int i = 0; i < left.size(); i++) {
                 if (outcomes.get(i).isRefusal() && waited < MAX_REFUSED_SECONDS) refused.add(left.get(i));

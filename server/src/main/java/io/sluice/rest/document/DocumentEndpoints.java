@@ -31,7 +31,7 @@ public final class DocumentEndpoints {
         routes.addAll(new PublishEndpoints(router, resolver).routes());
         routes.add(Route.named("delete_by_query", Role.WRITE)
                 .on("POST", "/{index}/_delete_by_query")
-                .params("routing", "conflicts", "max_docs", "refresh", "wait_for_completion")
+                .params(DeleteByQuery.PARAMS)
                 .params(IndexExpression.PARAMS)
                 .body()
                 .to(request -> new DeleteByQuery(router, withTree(request))

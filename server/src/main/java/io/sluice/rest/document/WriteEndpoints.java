@@ -95,13 +95,17 @@ final class WriteEndpoints {
                 writes,
                 request,
                 token -> Answers.object(request.memory(), token, out -> {
-                    out.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-                    out.writeBooleanField("errors", writes.stream().anyMatch(write -> write.error() != null));
-                    out.writeArrayFieldStart("items");
-                    for (WriteRequest write : writes) writeItem(out, write, forced);
-                    out.writeEndArray();
-return 200;
-}).withItems(writes.stream().map(WriteRequest::error).mapToInt(error -> error == null ? 200 : error.status()).toArray()));
+                            out.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                            out.writeBooleanField("errors", writes.stream().anyMatch(write -> write.error() != null));
+                            out.writeArrayFieldStart("items");
+                            for (WriteRequest write : writes) writeItem(out, write, forced);
+                            out.writeEndArray();
+                            return 200;
+                        })
+                        .withItems(writes.stream()
+                                .map(WriteRequest::error)
+                                .mapToInt(error -> error == null ? 200 : error.status())
+                                .toArray()));
     }
 
     private static void writeItem(JsonGenerator out, WriteRequest write, boolean forcedRefresh) throws IOException {

@@ -65,6 +65,7 @@ final class FixedViewEndpoints {
                                 "allow_partial_pit_creation",
                                 "max_staleness",
                                 "token")
+                        .body()
                         .to(this::openPointInTime),
                 Route.named("delete_pit", Role.READ)
                         .on("DELETE", "/_search/point_in_time")
@@ -135,6 +136,11 @@ final class FixedViewEndpoints {
     }
 
     private CompletableFuture<RestResponse> openPointInTime(RestRequest request) {
+        // The high-level Java client repeats its URL in a body, which OpenSearch does not read.
+        JsonOptions repeated = Options.of("point_in_time", request.json());
+        List.of("keep_alive", "allow_partial_pit_creation", "indices").forEach(repeated::get);
+        IndexExpression.PARAMS.forEach(repeated::get);
+        repeated.finish();
         return open(Kind.POINT_IN_TIME, new SearchParameters(request), NOTHING, "keep_alive", (first, json) -> {
             ObjectNode answer = Json.object().put("pit_id", FixedViews.idOf(first));
             answer.setAll(((ObjectNode) Json.parse(json)).retain("_shards", "staleness_millis", "token"));

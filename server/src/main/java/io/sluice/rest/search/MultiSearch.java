@@ -105,7 +105,7 @@ final class MultiSearch {
 
     private RestResponse render() {
         Map<Integer, Answer.AgeLimit> limits = new HashMap<>();
-int[] statuses = new int[answers.size()];
+        int[] statuses = new int[answers.size()];
         try {
             JsonOutput out = new JsonOutput(1_024, memory);
             out.json().writeStartObject();
@@ -114,7 +114,9 @@ int[] statuses = new int[answers.size()];
             for (int i = 0; i < answers.size(); i++) out.raw(render(i, limits, statuses));
             out.json().writeEndArray();
             out.json().writeEndObject();
-            return RestResponse.json(200, out.finish()).withItems(statuses).withLastCheck(() -> replaceOutdated(limits));
+            return RestResponse.json(200, out.finish())
+                    .withItems(statuses)
+                    .withLastCheck(() -> replaceOutdated(limits));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -129,11 +131,11 @@ int[] statuses = new int[answers.size()];
             byte[] item = Arrays.copyOf(rendered.body(), rendered.body().length - 1 + STATUS_OK.length);
             System.arraycopy(STATUS_OK, 0, item, rendered.body().length - 1, STATUS_OK.length);
             statuses[i] = 200;
-return item;
-} catch (RuntimeException e) {
-SluiceException error = Errors.explain(e);
-statuses[i] = error.status();
-return Json.toBytes(Errors.body(error));
+            return item;
+        } catch (RuntimeException e) {
+            SluiceException error = Errors.explain(e);
+            statuses[i] = error.status();
+            return Json.toBytes(Errors.body(error));
         }
     }
 

@@ -39,10 +39,18 @@ record SearchParameters(RestRequest request) {
             "pre_filter_shard_size",
             "batched_reduce_size");
 
+    /** Clients send these with the value that turns them off. */
+    static final List<String> TURNED_OFF = List.of(
+            "terminate_after", "search_pipeline", "phase_took", "verbose_pipeline", "include_named_queries_score");
+
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration MAX_KEEP_ALIVE = Duration.ofHours(24);
 
     SearchParameters {
+        request.onlyDefault("terminate_after", "0");
+        request.onlyDefault("search_pipeline", "_none");
+        request.onlyDefault("phase_took", "false");
+        request.onlyDefault("verbose_pipeline", "false");
         String searchType = request.param("search_type", "query_then_fetch");
         if (!searchType.equals("query_then_fetch"))
             throw SluiceException.illegalArgument("[search_type] does not support [" + searchType + "]");

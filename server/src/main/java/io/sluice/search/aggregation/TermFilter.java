@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.query.Automatons;
+import io.sluice.query.Regexps;
 import io.sluice.search.syntax.Options;
 import java.math.BigInteger;
 import java.util.function.Predicate;
@@ -16,16 +17,10 @@ import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
-import org.jspecify.annotations.Nullable;
 
 /** The {@code include} or {@code exclude} of a terms aggregation: a list, a regular expression or a partition. */
 @FunctionalInterface
 interface TermFilter {
-    int MAX_PATTERN_LENGTH = 1_000;
-
-    /** Lucene's parser calls itself at each one. */
-    int MAX_GROUPS = 256;
-
     /** OpenSearch's, so that both put a term in the same partition. */
     int PARTITION_SEED = 31;
 
@@ -66,29 +61,10 @@ interface TermFilter {
         };
     }
 
-    /** Lucene copies a repeated part before any of its own limits applies, so nested counts could fill the heap. */
-    private static double unrolledLength(@Nullable RegExp part) {
-        if (part == null) return 0;
-        double once =
-                Math.max(part.s == null ? 1 : part.s.length(), unrolledLength(part.exp1) + unrolledLength(part.exp2));
-        boolean counted = part.kind == RegExp.Kind.REGEXP_REPEAT_MIN || part.kind == RegExp.Kind.REGEXP_REPEAT_MINMAX;
-        return counted ? once * Math.max(1, Math.max(part.min + 1.0, part.max)) : once;
-    }
-
     private static TermFilter pattern(String name, String pattern) {
-        if (pattern.length() > MAX_PATTERN_LENGTH)
-            throw SluiceException.illegalArgument(
-                    "the [" + name + "] pattern is longer than " + MAX_PATTERN_LENGTH + " characters");
-        if (pattern.chars().filter(character -> character == '(').count() > MAX_GROUPS)
-            throw SluiceException.illegalArgument(
-                    "the [" + name + "] pattern opens more than " + MAX_GROUPS + " parentheses");
         CharacterRunAutomaton automaton;
         try {
-            RegExp parsed = new RegExp(pattern);
-            if (unrolledLength(parsed) > MAX_PATTERN_LENGTH) {
-                throw new IllegalArgumentException(
-                        "with its repetitions written out it is longer than " + MAX_PATTERN_LENGTH + " characters");
-            }
+            RegExp parsed = Regexps.parse(pattern, RegExp.ALL);
             automaton = new CharacterRunAutomaton(
                     Operations.determinize(parsed.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
         } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {

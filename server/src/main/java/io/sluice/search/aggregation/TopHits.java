@@ -43,6 +43,7 @@ final class TopHits implements Aggregation {
     private final SearchRequest request;
 
     TopHits(JsonOptions options) {
+        options.onlyDefault("explain", "false");
         ObjectNode body = Json.object().put("size", DEFAULT_SIZE);
         for (String name : OPTIONS) {
             if (options.get(name) != null) body.set(name, options.get(name));

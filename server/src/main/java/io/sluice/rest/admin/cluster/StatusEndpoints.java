@@ -1,9 +1,6 @@
 package io.sluice.rest.admin.cluster;
 
-import io.sluice.rest.admin.health.Causes;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import io.sluice.rest.admin.health.NodeReports;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.cluster.ClusterView;
@@ -13,15 +10,18 @@ import io.sluice.json.Json;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
+import io.sluice.rest.admin.health.Causes;
 import io.sluice.rest.admin.health.ClusterHealth;
 import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.health.ShardHealth;
 import io.sluice.security.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +33,13 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch, NodeReport
                 Route.named("cluster.status", Role.READ)
                         .on("GET", "/_cluster/status")
                         .to(_ -> watch.now(IndexExpression.EVERYTHING)
-                                .thenCombine(reports.traffic(liveNodes()), (health, traffic) -> RestResponse.ok(describe(health, traffic)))),
+                                .thenCombine(
+                                        reports.traffic(liveNodes()),
+                                        (health, traffic) -> RestResponse.ok(describe(health, traffic)))),
                 file("/_status", "index.html", "text/html"),
                 file("/_status/status.css", "status.css", "text/css"),
                 file("/_status/traffic.js", "traffic.js", "text/javascript"),
-file("/_status/status.js", "status.js", "text/javascript"));
+                file("/_status/status.js", "status.js", "text/javascript"));
     }
 
     private static Route file(String path, String name, String type) {
@@ -53,7 +55,10 @@ file("/_status/status.js", "status.js", "text/javascript"));
     }
 
     private List<String> liveNodes() {
-        return cluster.layout().nodes().values().stream().filter(Layout.Member::alive).map(Layout.Member::name).toList();
+        return cluster.layout().nodes().values().stream()
+                .filter(Layout.Member::alive)
+                .map(Layout.Member::name)
+                .toList();
     }
 
     private ObjectNode describe(ClusterHealth health, Map<String, JsonNode> traffic) {
@@ -62,8 +67,8 @@ file("/_status/status.js", "status.js", "text/javascript"));
                 .put("node", cluster.localNode())
                 .put("controller", health.layout().controller());
         Causes.of(health).forEach(answer.putArray("causes")::add);
-answer.putObject("traffic").setAll(traffic);
-ArrayNode nodes = answer.putArray("nodes");
+        answer.putObject("traffic").setAll(traffic);
+        ArrayNode nodes = answer.putArray("nodes");
         health.layout()
                 .nodes()
                 .values()
@@ -127,6 +132,6 @@ ArrayNode nodes = answer.putArray("nodes");
     private static String state(Copy copy) {
         if (copy.node() == null) return "missing";
         if (copy.active()) return "serving";
-return copy.refuses() ? "refusing" : "loading";
+        return copy.refuses() ? "refusing" : "loading";
     }
 }

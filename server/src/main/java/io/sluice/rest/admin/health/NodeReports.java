@@ -1,6 +1,5 @@
 package io.sluice.rest.admin.health;
 
-import io.sluice.metrics.TrafficTotals;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.cluster.ClusterView;
@@ -8,6 +7,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
+import io.sluice.metrics.TrafficTotals;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.Collection;
@@ -25,7 +25,7 @@ public final class NodeReports {
 
     private static final Transport.Action TRAFFIC = new Transport.Action("admin.traffic", Transport.Lane.CONTROL);
 
-private final ClusterView cluster;
+    private final ClusterView cluster;
     private final Transport transport;
     private final LocalCopies copies;
 
@@ -73,11 +73,11 @@ private final ClusterView cluster;
     }
 
     public NodeReports(ClusterView cluster, Transport transport, LocalCopies copies, TrafficTotals traffic) {
-this.cluster = cluster;
+        this.cluster = cluster;
         this.transport = transport;
         this.copies = copies;
         transport.register(TRAFFIC, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(traffic.read())));
-transport.register(DOCS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(localDocs())));
+        transport.register(DOCS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(localDocs())));
         transport.register(PROCESS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(ProcessStats.read())));
     }
 
