@@ -53,7 +53,12 @@ public record Layout(
      * @param replicas how many its index asks for
      * @param copies the nodes that should end up with a copy, the primary's first
      */
-    public record Goal(int group, int replicas, List<String> copies, Pin pin) {}
+    public record Goal(int group, int replicas, List<String> copies, Pin pin) {
+        /** How many replicas it is lent beyond those, for being hot. */
+        public int loans() {
+            return Math.max(0, copies.size() - 1 - replicas);
+        }
+    }
 
     /** What an operator's move has fixed in place. */
     public enum Pin {

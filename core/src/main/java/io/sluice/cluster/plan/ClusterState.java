@@ -62,6 +62,7 @@ final class ClusterState {
                         shard.highestTerm,
                         Math.max(copy.applied().term(), copy.latest().term()));
                 if (copy.serving()) shard.sizeBytes = copy.sizeBytes();
+                shard.weighed |= copy.serving();
             }
             if (primary != null) shard.highestTerm = Math.max(shard.highestTerm, primary.term());
             if (differ(copy, oldCopies.get(shard.id), it -> it.serving() && it.failure() == null)
@@ -124,6 +125,10 @@ final class ClusterState {
         shard.setGoal(assignment.goal().copies().stream().map(this::node).toList());
         if (assignment.goal().group() != 0)
             shard.moveHome(groups.withId(assignment.goal().group()));
+        shard.goal().reversed().stream()
+                .filter(node -> node.group == null || !node.group.equals(shard.home))
+                .limit(assignment.goal().loans())
+                .forEach(shard.loans::add);
         shards.put(id, shard);
         unsettled.add(shard);
     }

@@ -62,11 +62,13 @@ final class Goals {
             if (next == null) break;
             chosen.add(next);
         }
+        if (shard.pin == Pin.NONE)
+            chosen.stream().filter(node -> !isMember(node)).forEach(borrowed::add);
+        shard.loans.removeIf(node -> !node.isFit() || shard.shuns(node) || chosen.contains(node));
+        chosen.addAll(shard.loans);
         // The order of replicas means nothing, and changing it would send a new layout.
         chosen.subList(1, chosen.size()).sort(Comparator.comparing(node -> node.name));
         shard.setGoal(chosen);
-        if (shard.pin == Pin.NONE)
-            chosen.stream().filter(node -> !isMember(node)).forEach(borrowed::add);
     }
 
     private @Nullable NodeState choosePrimary(ShardState shard, boolean stayPut) {

@@ -126,23 +126,29 @@ final class Groups {
         }
     }
 
-    /** Each swap raises the number of zones in one group and lowers it in none, so this ends. */
+    /** Each swap lowers the sum of the squares of the groups' members by zone, so this ends. */
     private void mixZones(long zones) {
         for (Group group : all()) {
+            long evenShare = Math.ceilDiv(group.members.size(), zones);
             boolean improved = true;
-            while (improved
-                    && group.members.stream().map(node -> node.zone).distinct().count() < zones) {
-                improved = movable(group).filter(node -> group.membersIn(node.zone) > 1).toList().stream()
-                        .anyMatch(node -> swapAway(node, group));
+            while (improved) {
+                boolean lacksZone =
+                        group.members.stream().map(node -> node.zone).distinct().count() < zones;
+                improved =
+                        movable(group)
+                                .filter(node -> group.membersIn(node.zone) > (lacksZone ? 1 : evenShare))
+                                .toList()
+                                .stream()
+                                .anyMatch(node -> swapAway(node, group));
             }
         }
     }
 
     private boolean swapAway(NodeState node, Group from) {
         for (Group other : all()) {
+            int surplus = from.membersIn(node.zone) - other.membersIn(node.zone);
             Optional<NodeState> partner = movable(other)
-                    .filter(candidate -> from.membersIn(candidate.zone) == 0)
-                    .filter(candidate -> other.membersIn(candidate.zone) > 1 || other.membersIn(node.zone) == 0)
+                    .filter(candidate -> surplus + other.membersIn(candidate.zone) - from.membersIn(candidate.zone) > 2)
                     .findFirst();
             if (partner.isEmpty()) continue;
             from.seat(partner.get());

@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Gives each shard a home group, and keeps the groups' numbers of shards within one of each other. */
+/** Gives each shard a home group, and keeps the groups' numbers of shards within one of each other, as far as their weights allow. */
 final class Homes {
     private Homes() {}
 
@@ -29,28 +29,37 @@ final class Homes {
     }
 
     /** This only changes goals. {@link CopySteps} sets the pace at which copies follow. */
-    static void balance(Collection<Group> groups) {
+    static void balance(Collection<Group> groups, Scales scales) {
         Comparator<Group> byLoad =
                 Comparator.comparingInt((Group group) -> group.shards.size()).thenComparingInt(group -> group.id);
-        List<Group> givers =
-                new ArrayList<>(groups.stream().filter(Group::isCalm).toList());
+        List<Group> givers = new ArrayList<>(groups.stream()
+                .filter(group -> group.isCalm() && isWeighed(group))
+                .toList());
         List<Group> takers = new ArrayList<>(givers);
         while (!givers.isEmpty() && !takers.isEmpty()) {
             Group heavy = Collections.max(givers, byLoad);
             Group light = Collections.min(takers, byLoad);
             if (heavy.shards.size() - light.shards.size() < 2) return;
             List<ShardState> movable = heavy.shards.stream()
-                    .filter(shard -> shard.pin == Layout.Pin.NONE)
+                    .filter(shard -> shard.pin == Layout.Pin.NONE && shard.loans.isEmpty())
                     .toList();
+            double limit = Math.max(1, scales.weight(heavy));
             Optional<ShardState> cheapest = movable.stream()
-                    .filter(light::hasRoomFor)
+                    .filter(shard -> light.hasRoomFor(shard) && scales.weightAfter(light, shard, null) <= limit)
                     .min(Comparator.comparingInt((ShardState shard) -> copiesIn(heavy, shard) - copiesIn(light, shard))
                             .thenComparingInt(shard -> light.siblingsOf(shard) - heavy.siblingsOf(shard))
                             .thenComparingLong(shard -> shard.sizeBytes));
-            if (cheapest.isPresent()) cheapest.get().moveHome(light);
+            if (cheapest.isPresent())
+                scales.change(cheapest.get(), () -> cheapest.get().moveHome(light));
             else if (movable.isEmpty()) givers.remove(heavy);
             else takers.remove(light);
         }
+    }
+
+    /** After a restart, a shard's size is unknown until one of its copies serves. */
+    private static boolean isWeighed(Group group) {
+        return group.shards.stream()
+                .allMatch(shard -> shard.weighed || group.members.stream().noneMatch(node -> node.stores(shard)));
     }
 
     private static int copiesIn(Group group, ShardState shard) {

@@ -24,10 +24,13 @@ final class Moves {
                 "node [" + to.name + "] has too little free disk for " + shard.sizeBytes + " bytes");
         // The operator is looking at where the copies are, unless an earlier move of theirs is still under way.
         List<NodeState> goal = new ArrayList<>(shard.pin == Pin.NONE ? shard.copies() : shard.goal());
+        refuseIf(!primary && shard.loans.contains(from), "the copy on node [" + from.name + "] is only on loan");
+        goal.removeIf(node -> shard.loans.contains(node) && !node.equals(from));
         refuseIf(!goal.contains(from), "the copy on node [" + from.name + "] is already being moved");
         refuseIf(!primary && goal.contains(to), "a copy of that shard is already moving to node [" + to.name + "]");
         if (!goal.contains(to)) goal.set(goal.indexOf(from), to);
         if (primary) Collections.swap(goal, 0, goal.indexOf(to));
+        shard.loans.clear();
         shard.setGoal(goal);
         if (primary) shard.pin = Pin.COPIES_AND_PRIMARY;
         else if (shard.pin == Pin.NONE) shard.pin = Pin.COPIES;

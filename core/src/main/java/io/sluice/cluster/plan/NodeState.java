@@ -29,6 +29,9 @@ final class NodeState {
 
     boolean controller;
 
+    /** As last reported, also while it is absent. */
+    int processors = 1;
+
     /** A node that has just returned has usually restarted, and its code is slow until it is compiled. */
     long coldUntilMillis = Long.MIN_VALUE;
 
@@ -54,6 +57,7 @@ final class NodeState {
         if (!next.primaries().equals(status.primaries()))
             primaries = StatusDelta.byShard(next.primaries(), PrimaryStatus::shard);
         if (!next.storedShards().equals(status.storedShards())) stored = new LinkedHashSet<>(next.storedShards());
+        if (alive) processors = next.load().processors();
         status = next;
     }
 
@@ -75,6 +79,15 @@ final class NodeState {
     boolean isCold(long nowMillis) {
         return nowMillis < coldUntilMillis
                 || (!isWarm() && assigned.stream().anyMatch(shard -> shard.loading.contains(this)));
+    }
+
+    /** The share of its processors that the replicas which it is meant to hold would fill. */
+    double searchLoad() {
+        return intended.stream()
+                        .filter(shard -> !shard.isMeantToLead(this))
+                        .mapToDouble(shard -> shard.searchCoresPerReplica(0))
+                        .sum()
+                / processors;
     }
 
     boolean isWriter() {

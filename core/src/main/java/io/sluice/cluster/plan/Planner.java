@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The controller's decisions. It is told what happens and asked for the next layout; it has no clock, thread or I/O, and the
  * same calls give the same layouts. Call {@link #plan} after each event and a few times a second.
  *
- * <p>A plan works from the top down, and only where something has changed: {@link Groups}, {@link Homes}, {@link Goals}, and
+ * <p>A plan works from the top down, and only where something has changed: {@link Groups}, {@link Homes} and the {@link Balancer}, {@link Goals}, and
  * then {@link PrimarySteps} and {@link CopySteps} for each shard that is not at its goal.
  */
 public final class Planner {
@@ -45,6 +45,7 @@ public final class Planner {
     private final Troubles troubles = new Troubles();
     private final CopySteps copySteps = new CopySteps();
     private final RequestShares shares;
+    private final Balancer balancer;
     private final SortedMap<ShardId, Optional<Assignment>> shardChanges = new TreeMap<>();
     /** The nodes whose entry in the layout may be out of date. */
     private final Set<String> touchedNodes = new LinkedHashSet<>();
@@ -72,6 +73,7 @@ public final class Planner {
         this.shares = new RequestShares(storeRps);
         this.absences = new Absences(replaceAfter);
         this.state = new ClusterState(previous, nowMillis);
+        this.balancer = new Balancer(state, shares);
         this.coldStart = previous.shards().isEmpty();
         this.lastJoinMillis = nowMillis;
         for (NodeState node : state.nodes.values()) {
@@ -254,7 +256,10 @@ public final class Planner {
         Collection<Group> groups = state.groups.all();
         groups.stream().filter(group -> group.stale).forEach(group -> group.electWriter(nowMillis));
         state.shards.values().stream().filter(shard -> shard.home == null).forEach(shard -> Homes.house(shard, groups));
-        Homes.balance(groups);
+        state.shards.values().forEach(shard -> shard.demand.update(shard, nowMillis));
+        Scales scales = new Scales(groups);
+        Homes.balance(groups, scales);
+        balancer.round(scales, nowMillis);
     }
 
     /** Some causes of drift send no event, such as a disk that has room again. So each plan looks at one more group. */

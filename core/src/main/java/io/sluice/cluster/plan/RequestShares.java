@@ -19,6 +19,7 @@ final class RequestShares {
     private static final int WRITER_NEED = 12;
     private static final int NEED_PER_WRITER_FOLLOWED = 2;
     private static final int IDLE_NEED = 1;
+    private static final double MOST_FOR_STEADY_NEEDS = 0.6;
     private static final long STAYS_BUSY_MILLIS = 5_000;
 
     private final double cap;
@@ -43,6 +44,11 @@ final class RequestShares {
     void forget(NodeState node) {
         totalNeed -= Objects.requireNonNullElse(needs.remove(node), 0);
         busyUntilMillis.remove(node);
+    }
+
+    /** Whether one more node may follow a writer, and still leave the rest for loading, merges and takeovers. */
+    boolean affordsAnotherFollower() {
+        return cap == 0 || totalNeed + NEED_PER_WRITER_FOLLOWED <= MOST_FOR_STEADY_NEEDS * cap;
     }
 
     double shareOf(NodeState node, long nowMillis) {

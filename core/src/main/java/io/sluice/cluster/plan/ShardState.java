@@ -22,7 +22,15 @@ final class ShardState {
     final ShardId id;
     int wantedReplicas;
     long sizeBytes;
+
+    /** Whether a copy has told its size. */
+    boolean weighed;
+
     long highestTerm;
+    final Demand demand = new Demand();
+
+    /** Nodes of other groups that are to hold replicas beyond the wanted ones, because it is hot. */
+    final List<NodeState> loans = new ArrayList<>();
 
     @Nullable
     Group home;
@@ -64,6 +72,11 @@ final class ShardState {
         goal.forEach(node -> node.intended.remove(this));
         goal = List.copyOf(nodes);
         goal.forEach(node -> node.intended.add(this));
+    }
+
+    /** What each replica would bear with so many more of them. */
+    double searchCoresPerReplica(int more) {
+        return demand.searchCores / Math.max(1, wantedReplicas + loans.size() + more);
     }
 
     boolean isMeantToLead(NodeState node) {

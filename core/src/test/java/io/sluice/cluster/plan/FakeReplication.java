@@ -9,6 +9,7 @@ import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.load.NodeLoad;
+import io.sluice.load.ShardCost;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,17 +19,26 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** One run of a node's replication side, reduced to how it answers orders. Each {@link #step} is a moment of its time. */
-final class FakeReplication {
+public final class FakeReplication {
     static final long SHARD_BYTES = 1L << 30;
+    private static final Traits IDLE = new Traits(SHARD_BYTES, 0, 0);
     private static final int STEPS_TO_LOAD = 3;
 
     record Owner(long term, FakeReplication node, boolean released) {}
+
+    /** A shard's size, the processor time of all its searches on average hosts, and its writes. */
+    public record Traits(long bytes, double searchCores, double writesPerSecond) {}
 
     /** The owner records, and how many takeovers had to seal a writer. */
     static final class Bucket {
         final Map<ShardId, Owner> owners = new HashMap<>();
         int seals;
         int downloads;
+        final Map<ShardId, Traits> traits = new HashMap<>();
+
+        Traits traitsOf(ShardId shard) {
+            return traits.getOrDefault(shard, IDLE);
+        }
     }
 
     final String name;
@@ -43,6 +53,7 @@ final class FakeReplication {
     /** Its copies keep their checkpoint, but get no newer one. */
     boolean heldBack;
 
+    double speed = 1;
     long lagMillis;
     int warmth = NodeLoad.WARM;
     Predicate<ShardId> merging = _ -> false;
@@ -74,11 +85,13 @@ final class FakeReplication {
             }
             List<CopyStatus> copies = new ArrayList<>();
             List<PrimaryStatus> primaries = new ArrayList<>();
+            Map<ShardId, ShardCost> costs = new HashMap<>();
             for (ShardId shard : assigned) {
                 Assignment order = layout.shards().get(shard);
                 if (name.equals(order.primary())) primaries.add(lead(shard, order));
                 else release(shard);
                 copies.add(follow(shard));
+                if (bucket.traits.containsKey(shard)) costs.put(shard, cost(shard, order));
             }
             return new NodeStatus(
                     storeFailingMillis,
@@ -89,9 +102,18 @@ final class FakeReplication {
                     List.copyOf(disk),
                     copies,
                     primaries,
-                    new NodeLoad(warmth, overloaded, 2, Map.of()),
+                    new NodeLoad(warmth, overloaded, 2, costs),
                     List.of());
         }
+    }
+
+    private ShardCost cost(ShardId shard, Assignment order) {
+        Traits traits = bucket.traitsOf(shard);
+        boolean searched = order.replicas().contains(name) && !order.loading().contains(name);
+        int sharers = order.replicas().size() - order.loading().size();
+        return new ShardCost(
+                searched ? Math.round(1_000 * traits.searchCores() / sharers / speed) : 0,
+                Math.round(60 * traits.writesPerSecond()));
     }
 
     private PrimaryStatus lead(ShardId shard, Assignment order) {
@@ -143,7 +165,7 @@ final class FakeReplication {
                 serving,
                 lagMillis,
                 0,
-                SHARD_BYTES,
+                bucket.traitsOf(shard).bytes(),
                 0,
                 bytesFetched,
                 bytesFetched,

@@ -14,7 +14,7 @@ class LargeClusterTest {
     private static final int FAILOVERS = 20;
 
     @ParameterizedTest
-    @CsvSource({"1000,4000", "300,400", "48,64", "12,16"})
+    @CsvSource({"1000,4000", "1000,1333", "300,400", "48,64", "12,16"})
     void groupsStayWhole(int nodes, int shards) {
         var cluster = new PlannedCluster(nodes, 3);
         measure(cluster, "cold start", 1, () -> cluster.index("catalog", shards, 3));
@@ -91,8 +91,9 @@ class LargeClusterTest {
         int downloads = cluster.bucket.downloads;
         work.run();
         System.out.printf(
-                "%4d nodes, %-40s %7.2f ms in changes, %7.2f ms between, %7d bytes to each node, %5d pushes, %5d copies loaded%n",
+                "%4d nodes, %4d shards, %-40s %7.2f ms in changes, %7.2f ms between, %7d bytes to each node, %5d pushes, %5d copies loaded%n",
                 cluster.disks.size(),
+                cluster.layout().shards().size(),
                 event + ":",
                 (cluster.changeNanos - changeNanos) / 1e6 / times,
                 (cluster.idleNanos - idleNanos) / 1e6 / times,

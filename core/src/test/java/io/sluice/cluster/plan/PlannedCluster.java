@@ -32,6 +32,8 @@ public final class PlannedCluster {
     final Map<String, FakeReplication> running = new TreeMap<>();
     final Map<String, Set<ShardId>> disks = new TreeMap<>();
     Planner planner;
+    /** For the next controller that is elected. */
+    double cap;
     /** The thread's CPU time in plans that changed the layout, and in those that did not. */
     long changeNanos;
 
@@ -43,7 +45,6 @@ public final class PlannedCluster {
     Runnable invariant = () -> {};
 
     private final int zones;
-    private final double cap;
     private final Map<ShardId, Integer> catalog = new TreeMap<>();
     private final Map<String, Set<ShardId>> assigned = new HashMap<>();
     private final Set<String> awake = new TreeSet<>();
@@ -120,11 +121,20 @@ public final class PlannedCluster {
         awake.add(name);
     }
 
+    public void setTraits(ShardId shard, FakeReplication.Traits traits) {
+        bucket.traits.put(shard, traits);
+        awake.addAll(layout.shards().get(shard).copies());
+    }
+
+    public void setSpeed(String name, double speed) {
+        change(name, node -> node.speed = speed);
+    }
+
     void complain(String name, String... unreachable) {
         planner.onComplaints(name, List.of(unreachable));
     }
 
-    void run(Duration time) {
+    public void run(Duration time) {
         for (long i = 0; i < time.toMillis() / STEP_MILLIS; i++) step();
     }
 

@@ -1,12 +1,14 @@
 package io.sluice.sim.load;
 
 import io.sluice.cluster.Layout;
+import io.sluice.cluster.plan.FakeReplication.Traits;
 import io.sluice.cluster.plan.PlannedCluster;
 import io.sluice.search.gather.Preference;
 import io.sluice.search.message.ShardRef;
 import io.sluice.sim.World;
 import io.sluice.transport.Transport;
 import io.sluice.write.FakeCatalog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,10 @@ final class BusyCluster {
     private static final long SECOND = 1_000_000;
     private static final long PLAN_EVERY = 100_000;
     private static final long LAYOUT_SPREAD = 400_000;
+
+    /** The planner has this long first, on computed costs: simulating every search of those minutes would take an hour. */
+    private static final Duration BALANCING = Duration.ofMinutes(5);
+
     private static final Preference LOCAL = Preference.parse("_local");
 
     /** @param searchesPerSecond of the whole catalog */
@@ -43,10 +49,13 @@ final class BusyCluster {
             // The fastest host is twice as fast as the slowest.
             double speed = Math.pow(2, world.random().nextDouble(-0.5, 0.5));
             BusyNode node = new BusyNode(this, number, PlannedCluster.name(number), speed);
-            node.view.accept(planned.layout());
+            planned.setSpeed(node.view.localNode(), speed);
             nodes.add(node);
             byName.put(node.view.localNode(), node);
         }
+        workload.shards.forEach(shard -> planned.setTraits(shard.id(), traitsOf(shard.number(), setting)));
+        planned.run(BALANCING);
+        nodes.forEach(node -> node.view.accept(planned.layout()));
         world.every(PLAN_EVERY, this::plan);
         nodes.forEach(node -> disturb(node, setting));
         workload.shards.forEach(shard -> visit(shard, setting));
@@ -98,6 +107,18 @@ final class BusyCluster {
     void onCall(BusyNode from, BusyNode to, Transport.Action action) {
         tally.calls.merge(action.name(), 1L, Long::sum);
         tally.links.add((long) from.number * nodes.size() + to.number);
+    }
+
+    /** What the nodes would measure under this traffic. */
+    private Traits traitsOf(int shard, Setting setting) {
+        double nodesPerShard = (double) setting.nodes() / setting.shards();
+        double routed = Workload.ROUTED_PER_NODE * nodesPerShard * workload.popularity[shard];
+        double micros = routed * (Workload.ROUTED_SEARCH + 2 * Workload.MESSAGE)
+                + setting.searchesPerSecond() * Workload.WIDE_SHARD_SEARCH * workload.size[shard];
+        return new Traits(
+                Math.round(180e6 * workload.size[shard]),
+                micros / SECOND,
+                Workload.UPDATES_PER_NODE * nodesPerShard * workload.size[shard]);
     }
 
     private void plan() {

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param copies the primary first, and an unassigned one for each replica that is missing
  * @param writer what the primary's node says about its writing side
+ * @param loans how many replicas it is lent for being hot
  */
-public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer) {
+public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int loans) {
 
     /** One node's status, by shard. */
     record NodeShards(Map<ShardId, CopyStatus> copies, Map<ShardId, PrimaryStatus> primaries) {
@@ -56,7 +57,7 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer) {
                             : copy);
         }
         while (copies.size() <= index.replicas()) copies.add(judgeCopy(index, number, null, orders, nodes));
-        return new ShardHealth(copies, writer);
+        return new ShardHealth(copies, writer, orders.goal().loans());
     }
 
     private static Copy judgeCopy(
@@ -122,7 +123,7 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer) {
     /** Whether a move has yet to end, which it does when the copy that was replaced is gone. */
     boolean relocating() {
         return primary().state() == Copy.State.RELOCATING
-                || copies.size() > primary().index().replicas() + 1;
+                || copies.size() > primary().index().replicas() + 1 + loans;
     }
 
     Status status() {

@@ -1,0 +1,116 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.plan.Scales.Burden;
+import io.sluice.cluster.plan.Trades.Trade;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Relieves groups that stay much heavier than the mean, by {@link Trades} and {@link Loans}. It acts only on an imbalance that has
+ * already lasted longer than the copying would take, so a burst never costs more than it would have cost to sit it out.
+ */
+final class Balancer {
+    /** Equal shards, five or six to a group, already weigh up to 1.13. */
+    static final double TOO_HEAVY = 1.2;
+
+    /** Of weight, for each shard that is moved or lent a replica. */
+    static final double LEAST_GAIN = 0.04;
+
+    private static final long PATIENCE_MILLIS = 60_000;
+    private static final long COPIED_BYTES_PER_MILLI = 100_000;
+    private static final long REST_MILLIS = 600_000;
+    private static final int GROUPS_PER_MOVE = 8;
+
+    private final ClusterState state;
+    private final RequestShares shares;
+    private final Map<Group, Long> heavySinceMillis = new HashMap<>();
+    private final Map<ShardState, Long> spareSinceMillis = new HashMap<>();
+    private final Map<ShardState, Long> movedAtMillis = new HashMap<>();
+
+    /** The shards that it has changed, until their copies have followed. */
+    private final Set<ShardState> underWay = new HashSet<>();
+
+    Balancer(ClusterState state, RequestShares shares) {
+        this.state = state;
+        this.shares = shares;
+    }
+
+    void round(Scales scales, long nowMillis) {
+        underWay.retainAll(state.unsettled);
+        movedAtMillis.values().removeIf(at -> nowMillis - at >= REST_MILLIS);
+        // A node that has just started makes every search look costly.
+        List<Group> steady = state.groups.all().stream()
+                .filter(group -> group.members.stream().allMatch(node -> node.isFit() && node.isWarm()))
+                .toList();
+        List<Group> heavy = steady.stream()
+                .filter(group -> scales.weight(group) > TOO_HEAVY)
+                .sorted(Comparator.comparingDouble(group -> -scales.weight(group)))
+                .toList();
+        heavySinceMillis.keySet().retainAll(Set.copyOf(heavy));
+        int budget = Math.max(2, state.groups.all().size() / GROUPS_PER_MOVE);
+        for (Group group : heavy) {
+            long heavyMillis = nowMillis - heavySinceMillis.computeIfAbsent(group, _ -> nowMillis);
+            if (heavyMillis >= PATIENCE_MILLIS && underWay.size() < budget)
+                relieve(group, steady, scales, heavyMillis, nowMillis);
+        }
+        returnLoans(steady, scales, nowMillis);
+    }
+
+    private void relieve(Group group, List<Group> steady, Scales scales, long heavyMillis, long nowMillis) {
+        ShardState hot = scales.worstBurden(group) == Burden.SEARCHES ? Loans.hottest(group, scales) : null;
+        if (hot != null && Loans.fillsGroup(group, hot, scales) && lend(group, hot, steady, scales, heavyMillis))
+            return;
+        Trade trade = Trades.best(group, steady, scales, shard -> mayMove(shard, heavyMillis));
+        if (trade == null) {
+            if (hot != null) lend(group, hot, steady, scales, heavyMillis);
+            return;
+        }
+        for (ShardState shard : trade.shards()) {
+            scales.change(shard, () -> shard.moveHome(shard.equals(trade.given()) ? trade.taker() : group));
+            movedAtMillis.put(shard, nowMillis);
+            underWay.add(shard);
+        }
+    }
+
+    /** Returns whether a loan is the way to go, even if it must wait. */
+    private boolean lend(Group group, ShardState shard, List<Group> steady, Scales scales, long heavyMillis) {
+        NodeState lender = shares.affordsAnotherFollower() ? Loans.lenderFor(group, shard, steady) : null;
+        if (lender == null) return false;
+        if (isWorthCopying(shard, heavyMillis) && underWay.add(shard)) {
+            scales.change(shard, () -> shard.loans.add(lender));
+            state.touch(shard);
+        }
+        return true;
+    }
+
+    private void returnLoans(List<Group> steady, Scales scales, long nowMillis) {
+        Set<ShardState> spare = new HashSet<>();
+        for (Group group : steady) {
+            for (ShardState shard : group.shards) {
+                if (!Loans.canReturnOne(group, shard, scales)) continue;
+                spare.add(shard);
+                if (!isWorthCopying(shard, nowMillis - spareSinceMillis.computeIfAbsent(shard, _ -> nowMillis)))
+                    continue;
+                scales.change(shard, shard.loans::removeLast);
+                state.touch(shard);
+            }
+        }
+        spareSinceMillis.keySet().retainAll(spare);
+    }
+
+    private boolean mayMove(ShardState shard, long heavyMillis) {
+        return shard.pin == Layout.Pin.NONE
+                && shard.loans.isEmpty()
+                && !movedAtMillis.containsKey(shard)
+                && isWorthCopying(shard, heavyMillis);
+    }
+
+    private static boolean isWorthCopying(ShardState shard, long lastedMillis) {
+        return lastedMillis >= PATIENCE_MILLIS + shard.sizeBytes / COPIED_BYTES_PER_MILLI;
+    }
+}

@@ -1,0 +1,108 @@
+package io.sluice.cluster.plan;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Weighs the groups against each other, for one round of placement. A group's <i>weight</i> is its worst burden, as a multiple of
+ * the mean group's. A burden that is too small to matter is compared with the least that does, so an idle group weighs nothing.
+ */
+final class Scales {
+    enum Burden {
+        BYTES(1 << 30),
+        /** The share of its replicas' processors. */
+        SEARCHES(0.1),
+        /** A second. */
+        WRITES(100);
+
+        private final double leastThatMatters;
+
+        Burden(double leastThatMatters) {
+            this.leastThatMatters = leastThatMatters;
+        }
+    }
+
+    private static final Burden[] BURDENS = Burden.values();
+
+    private final Map<Group, double[]> totals = new HashMap<>();
+    private final double[] norms = new double[BURDENS.length];
+
+    Scales(Collection<Group> groups) {
+        groups.forEach(group -> totals.put(group, new double[BURDENS.length]));
+        groups.forEach(group -> group.shards.forEach(shard -> count(shard, 1)));
+        for (Burden burden : BURDENS) {
+            double total = 0;
+            double capacity = 0;
+            for (Group group : groups) {
+                total += totalsOf(group)[burden.ordinal()];
+                capacity += capacity(group, burden);
+            }
+            norms[burden.ordinal()] = Math.max(burden.leastThatMatters, total / Math.max(1, capacity));
+        }
+    }
+
+    double weight(Group group) {
+        return weightAfter(group, null, null);
+    }
+
+    double weightAfter(Group group, @Nullable ShardState gained, @Nullable ShardState lost) {
+        double weight = 0;
+        for (Burden burden : BURDENS)
+            weight = Math.max(weight, weight(group, burden, ownPart(gained, burden) - ownPart(lost, burden)));
+        return weight;
+    }
+
+    /** By one burden alone, with so much more of it. */
+    double weight(Group group, Burden burden, double added) {
+        return (totalsOf(group)[burden.ordinal()] + added) / capacity(group, burden) / norms[burden.ordinal()];
+    }
+
+    Burden worstBurden(Group group) {
+        Burden worst = Burden.BYTES;
+        for (Burden burden : BURDENS) {
+            if (weight(group, burden, 0) > weight(group, worst, 0)) worst = burden;
+        }
+        return worst;
+    }
+
+    /** Makes a change to the shard's home or loans, and keeps the weights true. */
+    void change(ShardState shard, Runnable change) {
+        count(shard, -1);
+        change.run();
+        count(shard, 1);
+    }
+
+    /** What the shard's home bears. Borrowed replicas take their shares of its searches. */
+    static double ownPart(@Nullable ShardState shard, Burden burden) {
+        if (shard == null) return 0;
+        return switch (burden) {
+            case BYTES -> (double) shard.sizeBytes;
+            case SEARCHES -> shard.demand.searchCores - shard.loans.size() * shard.searchCoresPerReplica(0);
+            case WRITES -> shard.demand.writesPerSecond;
+        };
+    }
+
+    private void count(ShardState shard, int sign) {
+        if (shard.home == null) return;
+        for (Burden burden : BURDENS) totalsOf(shard.home)[burden.ordinal()] += sign * ownPart(shard, burden);
+        for (NodeState lender : shard.loans) {
+            if (lender.group == null) continue;
+            totalsOf(lender.group)[Burden.SEARCHES.ordinal()] += sign * shard.searchCoresPerReplica(0);
+        }
+    }
+
+    private double[] totalsOf(Group group) {
+        return totals.computeIfAbsent(group, _ -> new double[BURDENS.length]);
+    }
+
+    private static double capacity(Group group, Burden burden) {
+        if (burden != Burden.SEARCHES) return 1;
+        int processors = 0;
+        for (NodeState node : group.members) {
+            if (!node.isWriter()) processors += node.processors;
+        }
+        return Math.max(1, processors);
+    }
+}
