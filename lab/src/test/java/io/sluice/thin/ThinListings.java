@@ -6,14 +6,17 @@ import io.sluice.bench.traffic.Listing;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.SearchStream;
 import io.sluice.bench.traffic.Write;
+import io.sluice.index.document.Amendment;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.json.Json;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.SourceEdits;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.TokenStream;
@@ -58,11 +61,21 @@ final class ThinListings {
     }
 
     StoredDocument header(String id, int item, long seqNo) {
-        return new StoredDocument(id, routing(item), 1, seqNo, 1, IndexedBy.UNKNOWN, new byte[] {'{', '}'});
+        return new StoredDocument(id, routing(item), 1, seqNo, 1, IndexedBy.UNKNOWN, new byte[0]);
     }
 
     String routing(int item) {
         return Marketplace.sellerKey(market.sellerOf(item));
+    }
+
+    /** The write is of a price or a stock count. */
+    Amendment.Edit edit(Write write) {
+        Listing listing = market.listing(write.item(), write.revision());
+        String changes = write.kind() == Write.Kind.PRICE
+                ? "{\"price\":" + listing.price() + "}"
+                : "{\"stock\":" + listing.stock() + "}";
+        return Objects.requireNonNull(SourceEdits.ofTopLevel(changes.getBytes(StandardCharsets.UTF_8), schema))
+                .getFirst();
     }
 
     /** The write is of a whole listing. */

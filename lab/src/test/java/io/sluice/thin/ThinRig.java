@@ -10,6 +10,7 @@ import io.sluice.bench.traffic.UpdateStream;
 import io.sluice.bench.traffic.Write;
 import io.sluice.index.KeptShard;
 import io.sluice.index.ShardView;
+import io.sluice.index.document.Amendment;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Analyzers;
@@ -80,6 +81,12 @@ public final class ThinRig implements Callable<Integer> {
     @Option(names = "--check-every", description = "Check one in so many timed answers against plain Lucene.")
     private int checkEvery = 20;
 
+    @Option(names = "--reindex", description = "Index a listing again for a new price or stock count.")
+    private boolean reindex;
+
+    @Option(names = "--amended", description = "Changes of price and stock to make first. A day has 4,000,000.")
+    private int amended;
+
     @Option(names = "--seed", description = "Of the searches and updates.")
     private long seed = 1;
 
@@ -87,7 +94,9 @@ public final class ThinRig implements Callable<Integer> {
     private final SearchBodies bodies = new SearchBodies(memory.bodies());
     private final LuceneSearch lucene = new LuceneSearch(memory);
     private final Costs costs = new Costs();
-    private long seqNo;
+    /** After those of the index as it was built. */
+    private long seqNo = 1L << 32;
+
     private long timed;
 
     private record Answered(Costs.Kind kind, SearchBody body, Findings findings) {}
@@ -112,6 +121,12 @@ public final class ThinRig implements Callable<Integer> {
         SearchStream searches = new SearchStream(listings.market, SearchStream.Mix.CATALOG, neverRepeat, seed, 0);
         try (KeptShard shard = new KeptShard(folder, Analyzers.KEYWORD)) {
             shard.writer.delete(ThinIndex.OUTDATED);
+            for (int left = amended; left > 0; ) {
+                Write write = writes.next();
+                if (!isPartial(write)) continue;
+                apply(write, listings, shard);
+                if (--left % 100_000 == 0) shard.refresh().close();
+            }
             for (int second = -warmUp; second < seconds; second++) {
                 for (int i = 0; i < UPDATES_PER_SECOND; i++) apply(writes.next(), listings, shard);
                 try (ShardView view = shard.refresh()) {
@@ -131,8 +146,16 @@ public final class ThinRig implements Callable<Integer> {
             shard.writer.delete(header.id());
             return;
         }
+        if (isPartial(write) && !reindex) {
+            shard.writer.amend(header.id(), null, new Amendment(2, seqNo, 1, List.of(listings.edit(write))));
+            return;
+        }
         var fields = listings.fields(Write.of(write.item(), write.run(), write.number(), Write.Kind.WHOLE));
         shard.writer.put(header.id(), header.routing(), 1, seqNo, 1, header.source(), fields, false);
+    }
+
+    private static boolean isPartial(Write write) {
+        return write.kind() == Write.Kind.PRICE || write.kind() == Write.Kind.STOCK;
     }
 
     /** Returns the answers to check. */

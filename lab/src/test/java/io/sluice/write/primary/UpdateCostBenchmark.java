@@ -24,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ public final class UpdateCostBenchmark {
     private long checkpoint;
     private long generatorNanos;
     private long replicaNanos;
+    private long segments;
 
     private UpdateCostBenchmark(Marketplace market, ShardRig rig, LuceneStorage replica) {
         this.market = market;
@@ -88,7 +90,8 @@ public final class UpdateCostBenchmark {
                 totals.clear();
                 generatorNanos = 0;
                 replicaNanos = 0;
-                start = PROCESS.getProcessCpuTime();
+                start = processNanos();
+                segments = 0;
             }
             // A shard's share of the standard bulks is a few operations each.
             for (int sent = 0; sent < UPDATES_PER_REFRESH; sent += 2)
@@ -96,13 +99,21 @@ public final class UpdateCostBenchmark {
             refresh();
         }
         double count = (double) refreshes * UPDATES_PER_REFRESH;
-        long nanos = PROCESS.getProcessCpuTime() - start - generatorNanos;
+        long nanos = processNanos() - start - generatorNanos;
         totals.forEach((what, total) -> System.out.printf("%s %.0f, ", what, total / count));
         System.out.printf(
-                "%nfor each update: %.0f bytes uploaded, %.0f us of CPU, of which each replica took %.0f%n",
+                "%nfor each update: %.0f bytes uploaded, %.0f us of CPU, of which each replica took %.0f; %.1f segments%n",
                 totals.values().stream().mapToDouble(total -> total).sum() / count,
                 (nanos + (REPLICAS - 1) * replicaNanos) / 1e3 / count,
-                replicaNanos / 1e3 / count);
+                replicaNanos / 1e3 / count,
+                (double) segments / refreshes);
+    }
+
+    /** Without the compiler, whose work ends once a node has run for some minutes. */
+    private static long processNanos() {
+        return PROCESS.getProcessCpuTime()
+                - TimeUnit.MILLISECONDS.toNanos(
+                        ManagementFactory.getCompilationMXBean().getTotalCompilationTime());
     }
 
     private static long threadNanos() {
@@ -155,6 +166,7 @@ public final class UpdateCostBenchmark {
         long start = threadNanos();
         for (IndexFile file : snapshot.files()) {
             add("file lists", file.name().length() + BYTES_PER_FILE);
+            if (file.name().endsWith(".cfs")) segments++;
             if (!replica.has(file)) copy(file);
         }
         replica.serve(new CheckpointId(1, ++checkpoint), snapshot);

@@ -57,9 +57,8 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         this.onFailure = onFailure;
     }
 
-    static MergePolicy policy(long maxSegmentBytes, Amender amender) {
-        return new OneMergeWrappingMergePolicy(
-                new ShardMergePolicy(maxSegmentBytes), merge -> new WatchedMerge(merge, amender));
+    static MergePolicy policy(MergePolicy planner, Amender amender) {
+        return new OneMergeWrappingMergePolicy(planner, merge -> new WatchedMerge(merge, amender));
     }
 
     @Override

@@ -49,6 +49,7 @@ public final class ShardWriter implements Closeable {
     private final MarkerFiles markerFiles;
     private final Amender amender;
     private final RowFiles rowFiles;
+    private final FoldingMergePolicy folding;
     private final IndexWriter writer;
     private final AtomicBoolean ended = new AtomicBoolean();
     private final Object reportLock = new Object();
@@ -94,6 +95,7 @@ public final class ShardWriter implements Closeable {
         this.markerFiles = new MarkerFiles(directory, term);
         this.amender = new Amender(base.segments());
         this.rowFiles = new RowFiles(directory, term, base.segments());
+        this.folding = new FoldingMergePolicy(new ShardMergePolicy(home.maxSegmentBytes()), amender);
         IndexWriter opened = null;
         try {
             Promotion.commit(term, base.segments(), directory);
@@ -121,7 +123,7 @@ public final class ShardWriter implements Closeable {
                 .setIndexSort(MetadataFields.ORDER)
                 .setUseCompoundFile(true)
                 .setRAMBufferSizeMB(RAM_BUFFER_MB)
-                .setMergePolicy(room.filter(ShardMerges.policy(home.maxSegmentBytes(), amender)))
+                .setMergePolicy(room.filter(ShardMerges.policy(folding, amender)))
                 .setMergeScheduler(merges)
                 .setMaxFullFlushMergeWaitMillis(0);
         // Or a write that comes during a flush could be handed that flush.
@@ -326,6 +328,12 @@ public final class ShardWriter implements Closeable {
 
     public MarkerFiles markerFiles() {
         return markerFiles;
+    }
+
+    /** Starts a merge that frees the heap of some amendments, unless one is under way. It does not wait. */
+    public void foldAmendments() {
+        folding.want();
+        if (!ended.get()) planMerges();
     }
 
     private void planMerges() {

@@ -1,13 +1,14 @@
 package io.sluice.write.primary;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shares a node's heap among its primaries, for unflushed documents . A busy shard may use far
+ * Shares a node's heap among its primaries, for unflushed documents and for amendments. A busy shard may use far
  * more than an equal share while the others leave it free. Thread-safe.
  */
 final class PrimaryMemory {
@@ -43,6 +44,11 @@ final class PrimaryMemory {
         try {
             if (grown.unflushedBytes() > SHARD_UNFLUSHED_BYTES) grown.flush();
             else if (total > unflushedLimit) largest.flush();
+            if (amendedBytes() > amendedLimit / 4 * 3) {
+                shards.stream()
+                        .max(Comparator.comparingLong(ShardDocuments::amendedBytes))
+                        .ifPresent(ShardDocuments::foldAmendments);
+            }
         } catch (IOException | RuntimeException e) {
             LOG.debug("a shard could not flush; its writer has closed or has reported the failure", e);
         }
@@ -50,6 +56,12 @@ final class PrimaryMemory {
 
     /** Every copy keeps amendments in its heap. Past the limit updates are indexed whole, until merges have made room. */
     boolean hasRoomToAmend() {
-        return shards.stream().mapToLong(ShardDocuments::amendedBytes).sum() < amendedLimit;
+        return amendedBytes() < amendedLimit;
+    }
+
+    private long amendedBytes() {
+        long total = 0;
+        for (ShardDocuments shard : shards) total += shard.amendedBytes();
+        return total;
     }
 }

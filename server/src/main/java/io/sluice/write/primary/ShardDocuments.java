@@ -141,6 +141,10 @@ final class ShardDocuments {
         return unflushed.heapBytes() + writerBytes;
     }
 
+    void foldAmendments() {
+        writer.foldAmendments();
+    }
+
     /** The heap that amendments take until merges fold them in. */
     long amendedBytes() {
         return writer.amendedBytes();

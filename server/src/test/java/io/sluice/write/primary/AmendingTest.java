@@ -1,0 +1,151 @@
+package io.sluice.write.primary;
+
+import static io.sluice.write.Operations.index;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.Waiting;
+import io.sluice.index.ShardView;
+import io.sluice.index.reader.LiveSegment;
+import io.sluice.write.Condition;
+import io.sluice.write.Operation;
+import io.sluice.write.Operations;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which writes are amendments. {@link AmendmentHistoryTest} shows that clients cannot tell. */
+class AmendingTest {
+    private static final String FIELDS = """
+            'price':{'type':'double'},'at':{'type':'date'},'sold':{'type':'boolean'},'brand':{'type':'keyword'},
+            'sale':{'type':'long'},'fee':{'type':'long','copy_to':'total'},'total':{'type':'long'},
+            'rank':{'type':'long','fields':{'raw':{'type':'keyword'}}},'sizes':{'type':'long'},
+            'ship':{'properties':{'days':{'type':'long'}}}""";
+    private static final String LISTING =
+            "{'price': 49.90, 'at': '2026-01-01', 'sold': false, 'brand': 'acme', 'fee': 1,"
+                    + " 'rank': 2, 'sizes': [3, 4], 'ship': {'days': 5}, 'colour': 'red'}";
+
+    @TempDir
+    Path folder;
+
+    private static String mapping(String moreFields) {
+        return "{'dynamic':false,'properties':{" + FIELDS + moreFields + "}}";
+    }
+
+    private static Operation update(String id, String changes) {
+        return new Operation(
+                id, null, Condition.NONE, new Operation.Update(Operations.json(changes), null, true, false));
+    }
+
+    private static boolean amends(ShardRig rig, Operation write) {
+        assertThat(rig.write(write).getFirst()).startsWith("UPDATED");
+        return LogRecord.parse(rig.link.records.getLast()).written().getFirst().edits() != null;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'price':10}                        | true
+            {'price':'10.50','sold':true}       | true
+            {'price':49.9,'at':'2026-02-02'}    | true
+            {'ship':{'days':6}}                 | true
+            {'price':10,'brand':'acme'}         | true
+            {'price':10,'brand':'bolt'}         | false
+            {'price':null}                      | false
+            {'price':[10]}                      | false
+            {'sale':5}                          | false
+            {'fee':2}                           | false
+            {'rank':3}                          | false
+            {'sizes':3}                         | false
+            {'ship.days':6}                     | false
+            """)
+    void onlySingleValuesThatNothingIsMadeFromAreAmended(String changes, boolean amended) throws IOException {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
+            rig.write(index("flushed", LISTING));
+            rig.publish();
+            rig.write(index("unflushed", LISTING));
+            assertThat(amends(rig, update("flushed", changes))).isEqualTo(amended);
+            assertThat(amends(rig, update("unflushed", changes))).isEqualTo(amended);
+        }
+    }
+
+    @Test
+    void aListingSentWholeKeepsEveryByteThroughAFailover() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
+            rig.write(index("a", LISTING));
+            rig.publish();
+            String resent = LISTING.replace("49.90", "5.00").replace("'days': 5", "'days': 12");
+            assertThat(amends(rig, index("a", resent))).isTrue();
+            assertThat(rig.link.records.getLast()).hasSizeLessThan(100);
+            rig.failOver();
+            assertThat(rig.get("a")).isEqualTo("v2 s1 t1 " + resent);
+            assertThat(amends(rig, index("a", resent.replace("5.00, ", "6.00,"))))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aNewMappingIndexesAgainOnlyTheDocumentsThatItWouldIndexOtherwise() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
+            rig.write(index("red", LISTING), index("plain", "{'price':1}"));
+            rig.publish();
+            rig.catalog.replaceMappings(mapping(",'colour':{'type':'keyword'}").replace('\'', '"'));
+            assertThat(amends(rig, update("plain", "{'price':2}"))).isTrue();
+            assertThat(amends(rig, update("red", "{'price':2}"))).isFalse();
+            assertThat(amends(rig, update("red", "{'price':3}"))).isTrue();
+            rig.catalog.replaceSettings("{\"analysis\":{\"analyzer\":{\"default\":{\"type\":\"whitespace\"}}}}");
+            assertThat(amends(rig, update("red", "{'price':4}"))).isFalse();
+        }
+    }
+
+    @Test
+    void aChangeThatTakesADocumentPastItsLimitIsRefused() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
+            String empty = "{'price':1,'notes':''}";
+            rig.write(index(
+                    "a", empty.replace("''", "'" + "x".repeat(Operation.MAX_SOURCE_BYTES - empty.length()) + "'")));
+            rig.publish();
+            assertThat(rig.write(update("a", "{'price':22}"))).containsExactly("failed 400");
+            assertThat(amends(rig, update("a", "{'price':2}"))).isTrue();
+        }
+    }
+
+    @Test
+    void amendmentsThatFillTheirShareOfTheHeapAreFoldedIn() throws Exception {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 16 * 40_000)) {
+            rig.write(IntStream.range(0, 2_000)
+                    .mapToObj(id -> index("" + id, "{'price':1}"))
+                    .toArray(Operation[]::new));
+            rig.publish();
+            var admitted = new CompletableFuture<Void>();
+            rig.link.onMerge = _ -> admitted;
+            rig.write(IntStream.range(0, 2_000)
+                    .mapToObj(id -> update("" + id, "{'price':2}"))
+                    .toArray(Operation[]::new));
+            rig.publish();
+            assertThat(amends(rig, update("0", "{'price':3}"))).isFalse();
+            admitted.complete(null);
+            Waiting.eventually(() -> {
+                rig.publish();
+                assertThat(amendedDocs(rig)).isZero();
+            });
+            assertThat(amends(rig, update("1", "{'price':3}"))).isTrue();
+            assertThat(rig.get("2")).endsWith("{'price':2}");
+        }
+    }
+
+    private static int amendedDocs(ShardRig rig) {
+        try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
+            return view.reader().leaves().stream()
+                    .mapToInt(leaf -> LiveSegment.of(leaf.reader())
+                            .position()
+                            .amendments()
+                            .count())
+                    .sum();
+        }
+    }
+}
