@@ -1,5 +1,5 @@
 /*
- * One shard passing between writers, by seals or by release, and perhaps back to an earlier one (P1, P4).
+ * One shard passing between writers, by seals, release or forfeit, and perhaps back to an earlier one (P1, P4).
  * It follows Takeover, Seals, WriterLog, Publisher, HeadReader and the log's part of WriterCleanup and Janitor.
  *
  * Each atomic block has at most one request to the store. Any writer may take the shard at any moment, so every
@@ -17,7 +17,8 @@
 #define slot(w, n)     logs[(w) * SLOTS + (n)]
 #define includes(a, b) (((a) & (b)) == (b))
 
-typedef Head { bool sealed; byte logStart; byte logEnd = OPEN; byte term; byte ops; bool released }  /* term 0: no entry */
+typedef Head { bool sealed; byte logStart; byte logEnd = OPEN; byte term; byte ops; bool released;  /* term 0: no entry */
+               byte keptFrom; byte keptTo; byte unopened }  /* the log of a forfeited entry; a term forfeited with no entry */
 typedef Owner { byte term; byte writer; byte ops; byte logOf; byte logFrom; byte logTo }
 typedef Memory { byte term; byte record[WRITES]; bool stored[WRITES]; byte sent; byte confirmed }
 
@@ -55,6 +56,12 @@ byte written, acked, latestOps, latestTerm = 1;
 #define may_answer_get (!head[me].sealed)
 #endif
 
+#ifdef BREAK_FORFEIT_BEFORE_LOG_IS_STORED
+#define all_stored true
+#else
+#define all_stored (memory[me].confirmed == memory[me].sent)
+#endif
+
 /* Leaves the seal's slot in n. */
 inline seal_log(victim) {
   do
@@ -74,6 +81,7 @@ inline publish(final) {
   assert(includes(ops, latestOps));         /* no rollback */
   assert(includes(ops, acked));             /* no acknowledged write is missing */
   head[me].term = memory[me].term; head[me].ops = ops; head[me].released = final;
+  head[me].keptFrom = 0; head[me].keptTo = 0; head[me].unopened = 0;
   head[me].logStart = memory[me].confirmed;
   latestOps = ops; latestTerm = memory[me].term
 }
@@ -101,6 +109,7 @@ idle:
   }
   if
   :: atomic { has_entry(o.writer, o.term) && head[o.writer].released -> goto released }
+  :: atomic { head[o.writer].unopened == o.term -> goto claim }
   :: true
   fi;
 
@@ -117,7 +126,13 @@ idle:
     if
     :: has_entry(o.writer, o.term) && head[o.writer].released ->
 released:
-       o.ops = head[o.writer].ops; o.logOf = NOBODY; o.logFrom = 0; o.logTo = 0; ops = 0; n = 0
+       o.ops = head[o.writer].ops; o.logOf = NOBODY; o.logFrom = 0; o.logTo = 0; ops = 0; n = 0;
+#ifndef BREAK_FORFEITED_LOG_NOT_REPLAYED
+       if
+       :: head[o.writer].keptTo > 0 -> o.logOf = o.writer; o.logFrom = head[o.writer].keptFrom; o.logTo = head[o.writer].keptTo
+       :: else
+       fi
+#endif
     :: has_entry(o.writer, o.term) && !head[o.writer].released ->
        o.ops = head[o.writer].ops; o.logOf = o.writer; o.logFrom = head[o.writer].logStart; o.logTo = n
     :: else ->    /* it never published in its term, so the base stays, with its log */
@@ -127,6 +142,7 @@ released:
        n = 0
     fi
   }
+claim:
   atomic {
     if
 #ifndef BREAK_NO_OWNER_CONDITION
@@ -149,7 +165,10 @@ released:
   od;
 
 #ifndef BREAK_WRITE_BEFORE_PUBLISH
-  atomic { may_publish; publish(false) }
+  if
+  :: atomic { may_publish -> publish(false) }
+  :: atomic { may_publish && me != 2 -> head[me].unopened = memory[me].term; ops = 0; goto idle }
+  fi;
 #endif
 
 serving:
@@ -164,6 +183,13 @@ serving:
        ops = 0; goto idle
 #endif
      }
+  :: atomic { may_publish && me == 0 && all_stored ->    /* its index has failed, so there is no final checkpoint */
+       head[me].released = true;
+       if
+       :: head[me].logStart < memory[me].confirmed -> head[me].keptFrom = head[me].logStart; head[me].keptTo = memory[me].confirmed
+       :: else
+       fi;
+       head[me].logStart = memory[me].confirmed; ops = 0; goto idle }
   od
 }
 
@@ -177,8 +203,10 @@ inline acknowledge(n) {
 
 #ifdef BREAK_TRIM_PAST_HEAD
 #define trim(n) atomic { memory[me].confirmed > n && slot(me, n) != FREE -> slot(me, n) = FREE }
-#else
+#elif defined(BREAK_TRIM_FORFEITED_LOG)
 #define trim(n) atomic { head[me].logStart > n && slot(me, n) != FREE -> slot(me, n) = FREE }
+#else
+#define trim(n) atomic { head[me].logStart > n && (head[me].keptTo == 0 || head[me].keptFrom > n) && slot(me, n) != FREE -> slot(me, n) = FREE }
 #endif
 
 #ifdef BREAK_FORGET_RELEASE_AT_ONCE
@@ -199,7 +227,8 @@ proctype Log(byte me) {
 #endif
   :: trim(0)
   :: trim(1)
-  :: atomic { may_publish && head[me].released && may_forget -> head[me].term = 0; head[me].ops = 0; head[me].released = false }
+  :: atomic { may_publish && head[me].released && may_forget -> head[me].term = 0; head[me].ops = 0; head[me].released = false;
+       head[me].keptFrom = 0; head[me].keptTo = 0 }
   od
 }
 

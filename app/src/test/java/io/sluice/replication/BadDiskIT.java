@@ -94,6 +94,29 @@ final class BadDiskIT {
         cluster.nodeNames().forEach(shop::assertCompleteOn);
     }
 
+    @Test
+    void aPrimaryThatFailsEndsNoOtherShardsTerm() throws Exception {
+        Shop shop = new Shop(cluster, 2);
+        cluster.createIndex("other", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 2}}");
+        String writer = shop.primary();
+        assertThat(cluster.primaryOf("other", 0)).isEqualTo(writer);
+        long otherTerm = cluster.call("PUT", "/other/_doc/1", "{}")
+                .ok()
+                .path("_primary_term")
+                .asLong();
+        List<String> others = shop.replicas();
+
+        limitFileSize(writer, "2000000");
+        shop.writeMegabytes(others.getFirst(), 9, "false");
+        shop.awaitCompleteOn(others);
+        assertThat(shop.write(writer, "true")).isGreaterThan(1);
+        assertThat(cluster.call("PUT", "/other/_doc/2?refresh=true", "{}")
+                        .ok()
+                        .path("_primary_term")
+                        .asLong())
+                .isEqualTo(otherTerm);
+    }
+
     /** Writes past the limit fail as they do on a full disk, and this needs no privileges. */
     private void limitFileSize(String node, String bytes) throws Exception {
         String pid = String.valueOf(cluster.launcher().member(node).pid());

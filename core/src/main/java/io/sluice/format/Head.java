@@ -4,6 +4,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +12,17 @@ import org.jspecify.annotations.Nullable;
  * writer is deposed at the instant its head is sealed.
  *
  * @param counter rises with each write, so that no two versions have the same bytes or ETag
- * @param logStart every record in an earlier slot is in one of these checkpoints
+ * @param logStart every record in an earlier slot is in one of these checkpoints, or in the log of a forfeit
  * @param logEnd the slot of the log's seal, noted before the log is removed; otherwise {@link #LOG_OPEN}
  */
-public record Head(String writer, long counter, boolean sealed, long logStart, long logEnd, List<Entry> entries) {
+public record Head(
+        String writer,
+        long counter,
+        boolean sealed,
+        long logStart,
+        long logEnd,
+        List<Entry> entries,
+        List<Forfeit> forfeits) {
     public static final long LOG_OPEN = -1;
 
     /**
@@ -57,8 +65,26 @@ public record Head(String writer, long counter, boolean sealed, long logStart, l
         }
     }
 
+    /**
+     * A term that this writer gave up without a final checkpoint, as when the shard's index failed. It will publish and
+     * acknowledge nothing more in that term, so the shard may be claimed without sealing it. The shard's entry, if the term has one,
+     * is released.
+     *
+     * @param log the slots with the records that the entry's checkpoint lacks, all stored; null if there are none
+     */
+    public record Forfeit(ShardId shard, long term, Owner.@Nullable LogRange log) {
+        private static Forfeit readFrom(Decoder in) {
+            return new Forfeit(ShardId.readFrom(in), in.number(), in.optional(Owner.LogRange::readFrom));
+        }
+
+        private void writeTo(Encoder out) {
+            shard.writeTo(out);
+            out.number(term).optional(log, Owner.LogRange::writeTo);
+        }
+    }
+
     public static Head empty(String writer) {
-        return new Head(writer, 0, false, 0, LOG_OPEN, List.of());
+        return new Head(writer, 0, false, 0, LOG_OPEN, List.of(), List.of());
     }
 
     public @Nullable Entry entry(ShardId shard) {
@@ -74,12 +100,28 @@ public record Head(String writer, long counter, boolean sealed, long logStart, l
         return entry != null && entry.term() == term ? entry : null;
     }
 
-    public Head next(long nextLogStart, List<Entry> nextEntries) {
-        return new Head(writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries);
+    public @Nullable Forfeit forfeit(ShardId shard, long term) {
+        return forfeits.stream()
+                .filter(it -> it.shard().equals(shard) && it.term() == term)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** No takeover can need an earlier slot. */
+    public long firstSlotKept() {
+        return forfeits.stream()
+                .map(Forfeit::log)
+                .filter(Objects::nonNull)
+                .mapToLong(Owner.LogRange::from)
+                .reduce(logStart, Math::min);
+    }
+
+    public Head next(long nextLogStart, List<Entry> nextEntries, List<Forfeit> nextForfeits) {
+        return new Head(writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries, nextForfeits);
     }
 
     public Head seal(long nextLogEnd) {
-        return new Head(writer, counter + 1, true, logStart, nextLogEnd, entries);
+        return new Head(writer, counter + 1, true, logStart, nextLogEnd, entries, forfeits);
     }
 
     public byte[] encode() {
@@ -88,11 +130,19 @@ public record Head(String writer, long counter, boolean sealed, long logStart, l
                 .flag(sealed)
                 .number(logStart)
                 .number(logEnd + 1)
-                .list(entries, Entry::writeTo));
+                .list(entries, Entry::writeTo)
+                .list(forfeits, Forfeit::writeTo));
     }
 
     public static Head decode(byte[] bytes) {
         Decoder in = Envelope.HEAD.unwrap(bytes);
-        return new Head(in.string(), in.number(), in.flag(), in.number(), in.number() - 1, in.list(Entry::readFrom));
+        return new Head(
+                in.string(),
+                in.number(),
+                in.flag(),
+                in.number(),
+                in.number() - 1,
+                in.list(Entry::readFrom),
+                in.format() == 1 ? List.of() : in.list(Forfeit::readFrom));
     }
 }

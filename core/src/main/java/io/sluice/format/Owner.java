@@ -1,6 +1,7 @@
 package io.sluice.format;
 
 import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,16 @@ public record Owner(long term, String writer, Base base) {
         }
     }
 
-    /** The slots from {@code from} up to the seal at {@code to}. */
-    public record LogRange(String writer, long from, long to) {}
+    /** The slots from {@code from} up to {@code to}, which is the seal unless the term was forfeited. */
+    public record LogRange(String writer, long from, long to) {
+        static LogRange readFrom(Decoder in) {
+            return new LogRange(in.string(), in.number(), in.number());
+        }
+
+        void writeTo(Encoder out) {
+            out.string(writer).number(from).number(to);
+        }
+    }
 
     public boolean isTombstone() {
         return writer.equals(TOMBSTONE);
@@ -39,9 +48,7 @@ public record Owner(long term, String writer, Base base) {
         return Envelope.OWNER.wrap(out -> out.number(term)
                 .string(writer)
                 .optional(base.checkpoint, Pointer::writeTo)
-                .optional(
-                        base.log,
-                        (log, _) -> out.string(log.writer).number(log.from).number(log.to))
+                .optional(base.log, LogRange::writeTo)
                 .strings(base.copies)
                 .strings(base.leaving));
     }
@@ -51,10 +58,6 @@ public record Owner(long term, String writer, Base base) {
         return new Owner(
                 in.number(),
                 in.string(),
-                new Base(
-                        in.optional(Pointer::readFrom),
-                        in.optional(_ -> new LogRange(in.string(), in.number(), in.number())),
-                        in.strings(),
-                        in.strings()));
+                new Base(in.optional(Pointer::readFrom), in.optional(LogRange::readFrom), in.strings(), in.strings()));
     }
 }

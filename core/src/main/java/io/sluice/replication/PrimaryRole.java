@@ -133,6 +133,7 @@ final class PrimaryRole implements Takeover.Order {
             base = copy.prepareForPromotion(owner.base().checkpoint(), () -> order() != null);
         } catch (RuntimeException e) {
             if (node.host().isDeleted(shard)) return false;
+            Objects.requireNonNull(claimant).forfeitUnopened(shard, owner.term());
             throw e;
         }
         try {

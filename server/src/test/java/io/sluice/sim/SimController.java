@@ -121,7 +121,7 @@ final class SimController {
         Layout.Assignment order = shards.get(status.shard());
         if (order == null || !node.equals(order.primary())) return;
         if (status.state() == NodeStatus.PrimaryState.FAILED) {
-            movePrimaries(node, false, 1);
+            movePrimaries(node, false, world.pick(List.of(0.3, 1.0)));
         } else if (status.state() == NodeStatus.PrimaryState.ORDER_VOID) {
             shards.put(status.shard(), new Layout.Assignment(node, term, false, order.replicas(), List.of()));
         }

@@ -42,8 +42,10 @@ final class ShardCheck {
                 problems.add(key + " is a tombstone, but the index is in the catalog");
             return;
         }
-        Head.Entry entry =
-                bucket.require(Keys.head(owner.writer()), Head::decode).entry(shard, owner.term());
+        Head head = bucket.require(Keys.head(owner.writer()), Head::decode);
+        Head.Entry entry = head.entry(shard, owner.term());
+        Head.Forfeit forfeit = head.forfeit(shard, owner.term());
+        if (forfeit != null && forfeit.log() != null) checkLog(forfeit.log());
         Pointer checkpoint = entry == null ? owner.base().checkpoint() : entry.checkpoint();
         if (checkpoint != null) checkCheckpoint(checkpoint, problems);
         if (entry != null) entry.merges().forEach(files -> files.forEach(file -> findings.referenced.add(file.key())));
@@ -77,9 +79,9 @@ final class ShardCheck {
         findings.files.increment();
     }
 
-    /** The term has published nothing yet, so its predecessor's log still holds acknowledged writes. */
+    /** No later term has published yet, so the log still holds acknowledged writes. */
     private void checkLog(Owner.LogRange log) {
-        for (long slot = log.from(); slot <= log.to(); slot++) {
+        for (long slot = log.from(); slot < log.to(); slot++) {
             findings.referenced.add(Keys.log(log.writer(), slot));
             bucket.require(Keys.log(log.writer(), slot), LogSlot::decode);
         }

@@ -74,7 +74,8 @@ final class Group {
 
     /**
      * Keeps the writer unless it is unfit, or another member already serves more of the shards than it even holds. So the
-     * shards go together to the node that can take them soonest, and a returning node does not take them back.
+     * shards go together to the node that can take them soonest, and a returning node does not take them back. A shard
+     * that fails on the writer leaves alone.
      */
     void electWriter(long nowMillis) {
         NodeState best = members.stream()
@@ -91,7 +92,8 @@ final class Group {
                 && current != null
                 && best != null
                 && current.isFit()
-                && servedBy(best) <= count(shards, shard -> follows(shard, current) && current.holds(shard));
+                && servedBy(best) <= count(shards, shard -> shard.pin == Layout.Pin.NONE && current.holds(shard))
+                && shards.stream().anyMatch(shard -> !shard.shuns(current));
         if (!keep) writer = best;
     }
 

@@ -56,6 +56,11 @@ final class Packer {
         flushingSince.put(tenure, node.now());
     }
 
+    /** The snapshot that was announced will not come. */
+    void expectNoMore(Tenure tenure) {
+        flushingSince.remove(tenure);
+    }
+
     /** The snapshot will be stored, and then staged in its tenure. */
     void add(Tenure tenure, Snapshot snapshot) {
         flushingSince.remove(tenure);

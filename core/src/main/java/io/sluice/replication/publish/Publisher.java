@@ -43,6 +43,7 @@ final class Publisher {
     private final Signal wake;
     private final Changes changes;
     private final Map<ShardId, Long> forgottenTerms = new HashMap<>();
+    private final List<Head.Forfeit> newForfeits = new ArrayList<>();
     private Stored<Head> head;
     private long headAt;
     private long packsPublished;
@@ -77,7 +78,14 @@ final class Publisher {
         if (!done.getAsBoolean()) writer.checkRunning();
     }
 
-    /** Drops a released entry from the next head. If the shard has come back since, its new entry stays. */
+    /** Returns once a head has it, or the writer has ended. */
+    void forfeit(Head.Forfeit forfeit) {
+        newForfeits.add(forfeit);
+        wake.raise();
+        changes.await(() -> !writer.running() || head().forfeits().contains(forfeit), Fibers.FOREVER);
+    }
+
+    /** Drops a released entry or a forfeit from the next head. If the shard has come back since, its new entry stays. */
     void forget(ShardId shard, long term) {
         forgottenTerms.merge(shard, term, Math::max);
     }
@@ -96,6 +104,7 @@ final class Publisher {
     }
 
     private boolean headIsDue() {
+        if (!newForfeits.isEmpty()) return true;
         long sinceHead = node.now() - headAt;
         boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
         for (Tenure tenure : writer.tenures()) {
@@ -117,6 +126,7 @@ final class Publisher {
         for (Head.Entry old : head().entries()) {
             if (old.term() > forgottenTerms.getOrDefault(old.shard(), 0L)) entries.put(old.shard(), old);
         }
+        List<Head.Forfeit> forfeits = takeForfeits();
         forgottenTerms.clear();
         List<Manifest> manifests = new ArrayList<>();
         for (Tenure tenure : writer.tenures()) {
@@ -128,7 +138,7 @@ final class Publisher {
             entries.put(tenure.shard(), entry);
             manifests.add(Objects.requireNonNull(tenure.checkpoints().newest()).manifest());
         }
-        Head next = head().next(logStart(), List.copyOf(entries.values()));
+        Head next = head().next(logStart(), List.copyOf(entries.values()), forfeits);
         long packsNamed = writer.packer().firstUnstagedPack();
         if (proposed.keySet().stream().anyMatch(tenure -> tenure.checkpoints().hasUnpublished()))
             hints.announcePacks(next);
@@ -145,6 +155,17 @@ final class Publisher {
         proposed.forEach(Tenure::onPublished);
         hints.announceHead(next, manifests, sentAt);
         changes.announce();
+    }
+
+    /** One without a log serves only until the owner record moves on, so a shard that fails again and again leaves one. */
+    private List<Head.Forfeit> takeForfeits() {
+        List<Head.Forfeit> forfeits = new ArrayList<>(head().forfeits());
+        forfeits.removeIf(old -> old.term() <= forgottenTerms.getOrDefault(old.shard(), 0L)
+                || (old.log() == null
+                        && newForfeits.stream().anyMatch(later -> later.shard().equals(old.shard()))));
+        forfeits.addAll(newForfeits);
+        newForfeits.clear();
+        return List.copyOf(forfeits);
     }
 
     /**

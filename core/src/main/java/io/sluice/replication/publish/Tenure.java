@@ -3,6 +3,7 @@ package io.sluice.replication.publish;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
+import io.sluice.format.Owner;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
@@ -14,12 +15,13 @@ import io.sluice.shard.Freshness;
 import io.sluice.shard.Primary;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's stay on a writer, for one term. It opens the primary, publishes, and only then lets it take writes; it
- * then publishes at each refresh until the shard is released or the writer ends.
+ * then publishes at each refresh until the shard is released, it fails, or the writer ends.
  */
 public final class Tenure {
     /** However rarely an index refreshes, a takeover should not have more log than this to read. */
@@ -45,6 +47,8 @@ public final class Tenure {
     private boolean releaseAsked;
     private boolean finalCapture;
     private boolean over;
+    private boolean forfeited;
+    private volatile @Nullable Throwable failure;
 
     Tenure(NodeContext node, Writer writer, Claim claim) {
         this.node = node;
@@ -97,7 +101,7 @@ public final class Tenure {
         long due = nextRefreshAt();
 
         wake.await(Math.min(due - node.now(), CHORES_EVERY_MILLIS));
-        writer.checkRunning();
+        checkRunning();
         if (releaseAsked) return;
         long asked = refreshesAsked;
         boolean forced = asked > refreshesDone;
@@ -134,6 +138,7 @@ public final class Tenure {
     }
 
     private void publishChanges(Primary primary) {
+        checkRunning();
         capturedAt = node.now();
 
         writer.packer().expect(this);
@@ -144,6 +149,7 @@ public final class Tenure {
         capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
         if (previous != null) previous.release();
         checkpoints.storeLargeFiles(capture.snapshot());
+        checkRunning();
         writer.packer().add(this, capture.snapshot());
         writer.publisher().awaitNextCheckpoint(this);
         capturedFrom = null;
@@ -175,6 +181,7 @@ public final class Tenure {
 
     /** The first log slot with a record that the newest stored checkpoint lacks. */
     long firstSlotNeeded() {
+        if (forfeited) return Long.MAX_VALUE;
         Checkpoints.Staged newest = checkpoints.newest();
         boolean captureIsStored = newest != null && !newest.equals(checkpoints.published());
         WriterLog.Mark mark = capturedFrom != null && !captureIsStored
@@ -202,7 +209,7 @@ public final class Tenure {
     Head.@Nullable Entry proposeEntry() {
         Checkpoints.Staged newest = checkpoints.newest();
         if (newest == null) return null;
-        boolean released = finalCapture && !newest.equals(checkpoints.published());
+        boolean released = forfeited || (finalCapture && !newest.equals(checkpoints.published()));
         return new Head.Entry(
                 shard,
                 newest.pointer(),
@@ -220,6 +227,31 @@ public final class Tenure {
         checkpoints.onPublished(writer.id());
         capturedFrom = null;
         visibility.onPublished(entry.checkpoint().id());
+    }
+
+    /** The shard's index is broken. Any thread may call it. */
+    void fail(Throwable cause) {
+        if (failure == null) failure = cause;
+        wake.raise();
+    }
+
+    /** Any thread may call it. */
+    @Nullable
+    Throwable failure() {
+        return failure;
+    }
+
+    void checkRunning() {
+        writer.checkRunning();
+        if (failure != null) throw new CancellationException("the primary of " + shard + " has failed");
+    }
+
+    /** Gives the term up in the next head. The primary has stopped, and its records are all in the first so many slots. */
+    Head.Forfeit forfeit(long storedSlots) {
+        long from = firstSlotNeeded();
+        forfeited = true;
+        return new Head.Forfeit(
+                shard, term, from < storedSlots ? new Owner.LogRange(writer.id(), from, storedSlots) : null);
     }
 
     void wake() {
@@ -243,7 +275,7 @@ public final class Tenure {
     }
 
     private boolean running() {
-        return !over && writer.running();
+        return !over && failure == null && writer.running();
     }
 
     private void enter(NodeStatus.PrimaryState next) {

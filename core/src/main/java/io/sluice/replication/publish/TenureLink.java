@@ -2,10 +2,12 @@ package io.sluice.replication.publish;
 
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Fibers;
+import io.sluice.shard.DeposedException;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A primary's way into its tenure, from whatever thread it runs on. */
 record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements PrimaryLink {
@@ -25,12 +27,13 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
 
     @Override
     public CompletableFuture<Void> append(byte[] record) {
-        return writer.log().append(tenure.shard(), tenure.term(), record, fibers.millis() + tenure.refreshMillis());
+        return unlessFailed(() ->
+                writer.log().append(tenure.shard(), tenure.term(), record, fibers.millis() + tenure.refreshMillis()));
     }
 
     @Override
     public CompletableFuture<Void> confirm() {
-        return writer.log().confirm();
+        return unlessFailed(() -> writer.log().confirm());
     }
 
     @Override
@@ -53,6 +56,14 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
 
     @Override
     public void fail(Throwable cause) {
-        fibers.start(() -> writer.fail(tenure, cause));
+        tenure.fail(cause);
+    }
+
+    /** A failed primary may hold operations that it never logged, so nothing that it says from then on counts. */
+    private CompletableFuture<Void> unlessFailed(Supplier<CompletableFuture<Void>> request) {
+        return tenure.failure() == null
+                ? request.get()
+                : CompletableFuture.failedFuture(
+                        new DeposedException("the primary of " + tenure.shard() + " has failed"));
     }
 }

@@ -17,9 +17,7 @@ import io.sluice.runtime.Moment;
 import io.sluice.shard.DeposedException;
 import io.sluice.shard.Primary;
 import io.sluice.shard.Snapshot;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One run of a node's primary side, under an id that is never used again. It ends for good when it meets a seal or its
- * disk fails, and all its primaries end with it.
+ * One run of a node's primary side, under an id that is never used again. It ends for good when it meets a seal, and all
+ * its primaries end with it. A primary that fails ends alone.
  */
 public final class Writer {
     private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
@@ -52,7 +50,6 @@ public final class Writer {
     private final Publisher publisher;
     private final WriterCleanup cleanup;
     private final SortedMap<ShardId, Tenure> tenures = new TreeMap<>();
-    private final Map<ShardId, Throwable> failures = new HashMap<>();
     private volatile boolean running = true;
     private long fencedManifests;
 
@@ -100,7 +97,7 @@ public final class Writer {
     }
 
     /**
-     * Holds a claimed shard until it is released or the writer ends. Throws {@link CancellationException} if the writer
+     * Holds a claimed shard until it is released, it fails, or the writer ends. Throws {@link CancellationException} if the writer
      * has ended already, and anything else if this shard's disk or index failed. {@code onOpen} is told of the tenure
      * before it starts.
      *
@@ -122,19 +119,44 @@ public final class Writer {
                 throw e;
             }
             tenure.run(primary);
-            cleanup.onReleased(tenure);
-        } catch (CancellationException | DeposedException e) {
-            end(String.valueOf(e.getMessage()));
+            cleanup.onReleased(
+                    shard, claim.term(), tenure.checkpoints().retention().oldestPack());
+            return true;
         } catch (RuntimeException e) {
-            fail(tenure, e);
+            boolean deposed = !running || e instanceof CancellationException || e instanceof DeposedException;
+            Throwable cause = tenure.failure() != null || deposed ? tenure.failure() : e;
+            forfeit(tenure, primary, cause == null ? e : cause);
+            if (cause != null) throw new IllegalStateException("the primary of " + shard + " failed", cause);
+            return true;
         } finally {
             tenures.remove(shard);
             log.takeMark(shard);
             if (primary != null) close(primary, shard);
         }
-        Throwable failure = failures.remove(shard);
-        if (failure != null) throw new IllegalStateException("the primary of " + shard + " failed", failure);
-        return true;
+    }
+
+    /** Gives up a term that was claimed for this writer and has no primary, so that the next owner need not seal it. */
+    public void forfeitUnopened(ShardId shard, long term) {
+        publisher.forfeit(new Head.Forfeit(shard, term, null));
+        cleanup.onReleased(shard, term, Retention.NO_PACK);
+    }
+
+    /** Lets a shard go that cannot publish a final checkpoint. Its successor replays this log, which stays open for the others. */
+    private void forfeit(Tenure tenure, @Nullable Primary primary, Throwable cause) {
+        if (!running) return;
+        LOG.warn("writer {} gives up {}: {}", id, tenure.shard(), cause.toString());
+        tenure.fail(cause);
+        packer.expectNoMore(tenure);
+        try {
+            if (primary != null) node.fibers().perform(primary::stop);
+            node.fibers().await(log.confirm());
+        } catch (RuntimeException e) {
+            end("it could not give up " + tenure.shard() + ": " + e);
+            return;
+        }
+        publisher.forfeit(tenure.forfeit(log.confirmedSlots()));
+        cleanup.onReleased(
+                tenure.shard(), tenure.term(), tenure.checkpoints().retention().oldestPack());
     }
 
     private Primary promote(Claim claim, Tenure tenure) {
@@ -221,13 +243,6 @@ public final class Writer {
     /** The layout changed, which may add or drop copies. */
     public void onLayout() {
         publisher.wake();
-    }
-
-    /** A shard that cannot publish a final checkpoint can leave only by a seal, which ends the others too. */
-    void fail(Tenure tenure, Throwable cause) {
-        if (!running || !tenure.equals(tenures.get(tenure.shard()))) return;
-        failures.put(tenure.shard(), cause);
-        end("the primary of " + tenure.shard() + " failed: " + cause);
     }
 
     void checkRunning() {

@@ -23,7 +23,7 @@ final class WriterCleanup {
     /** Orphans are rare, and looking for them costs a request per shard. */
     private static final int ROUNDS_PER_SWEEP = 10;
 
-    /** A shard that was released, and whose copies may still use this writer's packs. */
+    /** A shard that was released or forfeited, and whose copies may still use this writer's packs. */
     private record Released(ShardId shard, long term, long oldestPack) {}
 
     private final NodeContext node;
@@ -51,9 +51,10 @@ final class WriterCleanup {
         this.deleting = new Chore(node.fibers(), patience);
     }
 
-    void onReleased(Tenure tenure) {
-        released.add(new Released(
-                tenure.shard(), tenure.term(), tenure.checkpoints().retention().oldestPack()));
+    void onReleased(ShardId shard, long term, long oldestPack) {
+        // The end of this term will cover those before it, which need no entry of their own unless they hold packs.
+        released.removeIf(past -> past.shard().equals(shard) && past.oldestPack() == Retention.NO_PACK);
+        released.add(new Released(shard, term, oldestPack));
     }
 
     void run() {
@@ -68,7 +69,7 @@ final class WriterCleanup {
 
     /** The log slots and packs that nothing needs and that are not yet deleted. */
     long backlog() {
-        return Math.max(0, writer.publisher().head().logStart() + oldestPack() - deletedSlotsAndPacks);
+        return Math.max(0, writer.publisher().head().firstSlotKept() + oldestPack() - deletedSlotsAndPacks);
     }
 
     private void forgetReleased() {
@@ -114,7 +115,7 @@ final class WriterCleanup {
 
     private void deleteGarbage() {
         List<String> listed = requests.list(Keys.writer(writer.id()));
-        long logStart = writer.publisher().head().logStart();
+        long logStart = writer.publisher().head().firstSlotKept();
         long oldestPack = oldestPack();
         List<String> garbage = new ArrayList<>();
         for (String key : listed) {

@@ -45,7 +45,7 @@ public final class Seals {
                 .run(Long.MAX_VALUE, this::trySeal);
     }
 
-    /** Looks at a range that an earlier takeover sealed. */
+    /** Looks at a range that an earlier takeover sealed, or that its writer forfeited. */
     SealedLog survey(Owner.LogRange range, long memoryBytes) {
         SealedLog log = new LogSurvey(fibers, requests, range.writer(), range.from(), memoryBytes)
                 .run(range.to(), key -> {

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Wins a shard's next term: it ends the present one, by release or by seals, and then replaces the owner record. */
+/** Wins a shard's next term: it ends the present one, by release, forfeit or seals, and then replaces the owner record. */
 public final class Takeover {
     /** Enough for a takeover that replays nothing. */
     static final long LITTLE_MEMORY_BYTES = 64 << 10;
@@ -114,28 +114,34 @@ public final class Takeover {
         while (order.awaitsRelease() && fibers.millis() < deadline) {
             order.awaitNews(RELEASE_POLL_MILLIS);
             Head head = Stored.head(requests, owner.writer()).value();
-            Head.Entry entry = head.entry(shard, owner.term());
-            if (entry != null && entry.released()) return new Ending(Owner.Base.of(entry, null));
+            if (hasLetGo(head, shard, owner)) return afterLettingGo(head, shard, owner);
             if (head.sealed()) break;
             // An owner that has published nothing cannot release, but it can retire its own term.
-            if (entry == null
+            if (head.entry(shard, owner.term()) == null
                     && !owner.equals(Objects.requireNonNull(Stored.owner(requests, shard))
                             .value())) return null;
             order.check(owner.term());
         }
         Stored<Head> seen = deposing.containsKey(owner.writer()) ? null : Stored.head(requests, owner.writer());
-        Head.Entry released = seen == null ? null : seen.value().entry(shard, owner.term());
-        if (released != null && released.released()) return new Ending(Owner.Base.of(released, null));
+        if (seen != null && hasLetGo(seen.value(), shard, owner)) return afterLettingGo(seen.value(), shard, owner);
         order.check(owner.term());
         Deposed deposed = depose(owner.writer(), seen);
         Head.Entry entry = deposed.head().entry(shard, owner.term());
-        if (entry == null) {
-            // It never published in its term, so it took no writes, and the base stays as it was.
-            Owner.LogRange inherited = owner.base().log();
-            return new Ending(owner.base(), inherited == null ? SealedLog.EMPTY : survey(inherited));
-        }
-        if (entry.released()) return new Ending(Owner.Base.of(entry, null));
+        if (entry == null || entry.released()) return afterLettingGo(deposed.head(), shard, owner);
         return new Ending(Owner.Base.of(entry, deposed.log().range()), deposed.log());
+    }
+
+    private static boolean hasLetGo(Head head, ShardId shard, Owner owner) {
+        Head.Entry entry = head.entry(shard, owner.term());
+        return entry != null ? entry.released() : head.forfeit(shard, owner.term()) != null;
+    }
+
+    private Ending afterLettingGo(Head head, ShardId shard, Owner owner) {
+        Head.Entry entry = head.entry(shard, owner.term());
+        Head.Forfeit forfeit = head.forfeit(shard, owner.term());
+        // An owner that never published in its term took no writes, and the base stays as it was.
+        Owner.Base base = entry == null ? owner.base() : Owner.Base.of(entry, forfeit == null ? null : forfeit.log());
+        return new Ending(base, base.log() == null ? SealedLog.EMPTY : survey(base.log()));
     }
 
     /** {@code seen} is null only while another shard's takeover is deposing the writer. */

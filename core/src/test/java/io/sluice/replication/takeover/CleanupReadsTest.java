@@ -50,7 +50,9 @@ final class CleanupReadsTest {
     @Test
     void oneHeadAnswersForEveryShardThatHasSettledInIt() {
         List<Head.Entry> entries = List.of(inTermTwo(0, true), inTermTwo(1, true), inTermTwo(2, false));
-        objects.put(Keys.head(SUCCESSOR), Head.empty(SUCCESSOR).next(0, entries).encode());
+        objects.put(
+                Keys.head(SUCCESSOR),
+                Head.empty(SUCCESSOR).next(0, entries, List.of()).encode());
         for (Head.Entry entry : entries)
             objects.put(Keys.owner(entry.shard()), new Owner(2, SUCCESSOR, Owner.Base.EMPTY).encode());
         Succession succession = new Succession(requests);

@@ -194,7 +194,17 @@ public sealed interface Event {
 
     record Entry(String shard, CheckpointId checkpoint, Place manifest, boolean released, List<String> copies) {}
 
-    record Head(long time, String key, String writer, long counter, boolean sealed, List<Entry> entries)
+    /** A term that its writer has given up. */
+    record Forfeit(String shard, long term) {}
+
+    record Head(
+            long time,
+            String key,
+            String writer,
+            long counter,
+            boolean sealed,
+            List<Entry> entries,
+            List<Forfeit> forfeits)
             implements Stored {}
 
     record Owner(long time, String key, String shard, long term, String writer, CheckpointId base) implements Stored {

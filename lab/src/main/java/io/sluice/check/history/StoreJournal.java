@@ -160,7 +160,15 @@ public final class StoreJournal {
             var _ = in.list(StoreJournal::keysOfFiles); // merges to fetch ahead
             if (seen.add(pointer)) addManifest(pointer.manifest());
         }
-        events.accept(new Event.Head(time, key, writer, counter, sealed, entries));
+        List<Event.Forfeit> forfeits = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            forfeits.add(new Event.Forfeit(shard(in), in.number()));
+            if (!in.flag()) continue;
+            var _ = in.string(); // the log's writer
+            var _ = in.number(); // its first slot
+            var _ = in.number(); // its end
+        }
+        events.accept(new Event.Head(time, key, writer, counter, sealed, entries, forfeits));
     }
 
     /** A manifest that was never stored gives no event, which the judge notices. */

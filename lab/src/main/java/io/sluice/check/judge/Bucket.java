@@ -169,6 +169,10 @@ final class Bucket {
                         .anyMatch(entry -> entry.shard().equals(owner.shard())
                                 && entry.checkpoint().term() == previous.term()
                                 && entry.released());
+        // A term that has published must be released as well, or copies would go on trusting its entry.
+        released |= head != null
+                && head.forfeits().contains(new Event.Forfeit(owner.shard(), previous.term()))
+                && (timeline.published.isEmpty() || timeline.published.lastKey().term() < previous.term());
         boolean sealed = head != null && head.sealed() && seals.containsKey(previous.writer());
         CheckpointId latest = timeline.published.isEmpty() ? CheckpointId.NONE : timeline.published.lastKey();
         // A term that has published nothing has taken no write, so its own node may end it without a seal.

@@ -341,7 +341,7 @@ final class JudgeTest {
     void aLaterHeadMayNotGiveACheckpointAnotherManifest() {
         Event.Entry moved =
                 new Event.Entry(SHARD, WITH_FIRST, new Event.Place(pack(WITH_FIRST), 7, 100), false, List.of());
-        Event.Head head = new Event.Head(Story.at(9), "w1/head", "w1", Story.at(9), false, List.of(moved));
+        Event.Head head = new Event.Head(Story.at(9), "w1/head", "w1", Story.at(9), false, List.of(moved), List.of());
         assertThat(new Story().add(head).broken()).containsExactly(Rule.PUBLISHED_OBJECTS_EXIST);
     }
 

@@ -119,7 +119,8 @@ final class Story {
                 writer,
                 at(time),
                 sealed,
-                List.of(new Event.Entry(SHARD, checkpoint, place(checkpoint), false, List.of(copies)))));
+                List.of(new Event.Entry(SHARD, checkpoint, place(checkpoint), false, List.of(copies))),
+                List.of()));
     }
 
     /** Deposes w1 properly, and gives term 2 to w2. */

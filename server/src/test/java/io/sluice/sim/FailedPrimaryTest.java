@@ -1,0 +1,108 @@
+package io.sluice.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.Layout;
+import io.sluice.id.ShardId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One shard's primary fails. It loses no acknowledged write, and the other shards of its writer keep their terms. */
+final class FailedPrimaryTest {
+    private static final ShardId SOUND = new ShardId("sound", 0);
+    private static final ShardId BROKEN = new ShardId("broken", 0);
+
+    private final World world = new World(1);
+    private final SimBucket bucket = new SimBucket();
+    private final SimNetwork network = new SimNetwork(world);
+    private final List<SimNode> nodes = new ArrayList<>();
+    private final Promises promises = new Promises(world, bucket, nodes, List.of(SOUND, BROKEN));
+    private final Clients clients = new Clients(world, nodes, promises, 0);
+    private final SortedMap<ShardId, Layout.Assignment> assignments = new TreeMap<>();
+    private final SimNode first = start("first");
+    private final SimNode second = start("second");
+    private long layouts;
+
+    @BeforeEach
+    void judgeTheBucket() {
+        bucket.observe(promises);
+        assign(SOUND, first, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsLogIsKeptUntilASuccessorHasReplayedIt(boolean onTheSameWriter) {
+        assign(BROKEN, first, 0);
+        world.runFor(3_000);
+        write(BROKEN, first);
+        first.run().primaries.get(BROKEN).link().fail(new IOException("a file is damaged"));
+        // Cleanup has many rounds in which to go wrong.
+        for (int i = 0; i < 30; i++) {
+            write(SOUND, first);
+            world.runFor(2_000);
+        }
+        assertThat(promises.history(BROKEN).latest().operations.cardinality()).isZero();
+
+        SimNode heir = onTheSameWriter ? first : second;
+        assign(BROKEN, heir, 1);
+        world.runFor(3_000);
+        assertThat(promises.history(BROKEN).latest().operations.cardinality()).isEqualTo(1);
+        write(BROKEN, heir);
+        write(SOUND, first);
+        assertThat(promises.history(SOUND).ownerTerm).isEqualTo(1);
+        world.runFor(150_000);
+        assertThat(bucket.objects().keySet()).noneMatch(key -> key.contains("/log/"));
+    }
+
+    @Test
+    void aShardThatCannotBeLoadedMovesOnWithoutASeal() {
+        assign(BROKEN, second, 0);
+        world.runFor(3_000);
+        write(BROKEN, second);
+        world.runFor(35_000);
+        first.fillDisk(5_000);
+        assign(BROKEN, first, 1, true);
+        world.runFor(6_000);
+        assertThat(promises.history(BROKEN).ownerTerm).isEqualTo(2);
+        assertThat(promises.history(BROKEN).latest().id.term()).isEqualTo(1);
+
+        assign(BROKEN, second, 2);
+        world.runFor(3_000);
+        write(BROKEN, second);
+        write(SOUND, first);
+        assertThat(promises.history(SOUND).ownerTerm).isEqualTo(1);
+    }
+
+    private void write(ShardId shard, SimNode node) {
+        CompletableFuture<Void> write =
+                clients.write(shard, node.run().primaries.get(shard));
+        world.runUntil(write::isDone, 2_000);
+        assertThat(write).isCompleted();
+    }
+
+    private SimNode start(String name) {
+        var settings = new SimNode.Settings(20_000, 2_000, 1 << 20, 1 << 20, 1 << 20);
+        nodes.add(new SimNode(world, name, settings, bucket, network, promises, _ -> false));
+        return nodes.getLast();
+    }
+
+    private void assign(ShardId shard, SimNode primary, long replacesTerm) {
+        assign(shard, primary, replacesTerm, false);
+    }
+
+    private void assign(ShardId shard, SimNode primary, long replacesTerm, boolean handOver) {
+        assignments.put(shard, new Layout.Assignment(primary.name(), replacesTerm, handOver, List.of(), List.of()));
+        SortedMap<String, Layout.Member> members = new TreeMap<>();
+        nodes.forEach(node -> members.put(node.name(), new Layout.Member(node.name(), "", "", "", true, false)));
+        Layout layout = new Layout(1, ++layouts, "", members, new TreeMap<>(assignments));
+        nodes.forEach(node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));
+    }
+}
