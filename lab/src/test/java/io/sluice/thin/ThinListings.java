@@ -61,7 +61,7 @@ final class ThinListings {
     }
 
     StoredDocument header(String id, int item, long seqNo) {
-        return new StoredDocument(id, routing(item), 1, seqNo, 1, IndexedBy.UNKNOWN, new byte[0]);
+        return new StoredDocument(id, routing(item), 1, seqNo, 1, IndexedBy.UNKNOWN, new byte[] {'{', '}'});
     }
 
     String routing(int item) {
