@@ -3,11 +3,10 @@ package io.sluice.rest;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.sluice.http.VertxInternals;
 import io.sluice.memory.MemoryClaim;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.impl.HttpServerConnection;
-import io.vertx.core.internal.buffer.BufferInternal;
 import java.util.concurrent.TimeUnit;
 
 /** Sends answers, and keeps a client that does not read them from holding memory for good. For a connection's event loop. */
@@ -35,11 +34,9 @@ final class Outgoing {
 
     /** Closes the claim once the kernel has the whole body, or the connection has closed. */
     static void send(HttpServerRequest request, byte[] body, MemoryClaim memory) {
-        Future<Void> written = request.response().end(BufferInternal.buffer(Unpooled.wrappedBuffer(body)));
+        Future<Void> written = request.response().end(VertxInternals.wrap(Unpooled.wrappedBuffer(body)));
         written.onComplete(_ -> memory.close());
-        Channel channel = ((HttpServerConnection) request.connection())
-                .channelHandlerContext()
-                .channel();
+        Channel channel = VertxInternals.handlerOf(request.connection()).channel();
         if (!channel.isWritable()) watch(channel, written, Long.MAX_VALUE);
     }
 

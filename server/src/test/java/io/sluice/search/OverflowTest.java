@@ -11,10 +11,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A number that does not fit its type must not put hits in a wrong order. */
+/** A score that does not fit a float must not put hits in a wrong order. */
 class OverflowTest {
     private static final String HUGE = """
             {'function_score':{'query':{'constant_score':{'filter':{'match_all':{}},'boost':%s}},'field_value_factor':{'field':'price'}}}""";
@@ -24,9 +22,7 @@ class OverflowTest {
     @BeforeAll
     static void open(@TempDir Path root) throws IOException {
         rig = new SearchRig(root, 1);
-        rig.load(
-                "{'title':'a','price':3e38,'sizes':[9000000000000000000,9000000000000000000]}",
-                "{'title':'a b','price':2e38,'sizes':[1,2]}");
+        rig.load("{'title':'a','price':3e38}", "{'title':'a b','price':2e38}");
     }
 
     @AfterAll
@@ -45,12 +41,5 @@ class OverflowTest {
         }
         assertThat(ids(rig.node("client").search("", "{'query':" + HUGE.formatted(1) + "}")))
                 .containsExactly("0", "1");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"sum", "avg", "median"})
-    void longsThatAddUpToMoreThanALongStillSortLast(String mode) {
-        assertThat(ids(rig.node("client").search("", "{'sort':{'sizes':{'mode':'" + mode + "'}}}")))
-                .containsExactly("1", "0");
     }
 }

@@ -67,7 +67,11 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
 
     /** Adds the index and shard to an error, as far as they are known. */
     ObjectNode locate(ObjectNode error) {
-        if (item == null) return error;
+        // A missing index was not created for it, and would have had one shard.
+        if (item == null)
+            return outcome instanceof Outcome.Missing
+                    ? error.put("index", index).put("shard", "0")
+                    : error;
         return error.put("index", index)
                 .put("shard", Integer.toString(item.shard().number()))
                 .put("index_uuid", item.shard().indexUuid());

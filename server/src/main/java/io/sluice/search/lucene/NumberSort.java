@@ -119,10 +119,9 @@ final class NumberSort {
             double result = key.mode() == Mode.SUM ? sum : sum / used;
             return sortable(single ? (float) result : result);
         }
-        // The sum of longs has wrapped around if it is nowhere near that of their doubles.
-        boolean wrapped = Math.abs(sum - (double) wholeSum) > 0x1p62;
-        if (key.mode() == Mode.SUM || used == 1) return wrapped ? (long) sum : wholeSum;
-        return Math.round((key.mode() == Mode.AVG && !wrapped ? (double) wholeSum : sum) / used);
+        // A sum past the range of a long wraps around, as OpenSearch's REST suite demands.
+        if (key.mode() == Mode.SUM || used == 1) return wholeSum;
+        return Math.round((key.mode() == Mode.AVG ? (double) wholeSum : sum) / used);
     }
 
     private FieldComparatorSource combining(long missing) {
