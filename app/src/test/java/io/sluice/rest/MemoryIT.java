@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -95,11 +96,14 @@ final class MemoryIT {
                 {}
                 {"size": 0, "aggs": {"h": {"histogram": {"field": "n", "interval": 0.2}, "aggs": {"s": {"stats": {"field": "n"}}}}}}
                 """;
-        crowd(
-                4,
-                "/small/_msearch",
-                buckets.repeat(100),
-                answer -> assertThat(answer.path("responses")).hasSize(100));
+        assertThat(CLUSTER.call("POST", "/small/_msearch", buckets.repeat(200)).status())
+                .as("a gigabyte of buckets")
+                .isEqualTo(413);
+        assertThat(CLUSTER.call("POST", "/small/_msearch", buckets.repeat(2))
+                        .ok()
+                        .at("/responses/1/aggregations/h/buckets")
+                        .size())
+                .isGreaterThan(49_000);
         String terms = "{\"size\": 0, \"query\": {\"terms\": {\"n\": [" + "1,".repeat(60_000) + "2]}}}";
         crowd(
                 CLIENTS,
@@ -164,6 +168,9 @@ final class MemoryIT {
                         .mapToLong(entry -> entry.path("_version").asLong())
                         .toArray())
                 .isEqualTo(versions);
+        assertThat(Arrays.stream(versions).sum())
+                .as("of %d writes", CLIENTS * versions.length)
+                .isBetween(1L, (long) CLIENTS * versions.length - 1);
     }
 
     /** Sends the request from that many clients at once, through both nodes, and checks the answers one at a time. */
@@ -175,9 +182,11 @@ final class MemoryIT {
                             () -> CLUSTER.callOn(nodes.get(i % nodes.size()), "POST", path, body), threads))
                     .toList();
             for (CompletableFuture<TestCluster.Response> answer : answers) {
-                if (!List.of(413, 429).contains(answer.join().status()))
-                    check.accept(answer.join().ok());
+                if (answer.join().status() != 429) check.accept(answer.join().ok());
             }
+            assertThat(answers)
+                    .as("some are answered")
+                    .anyMatch(answer -> answer.join().status() == 200);
         }
     }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a document's source into Lucene fields in one streaming pass. What the index writer would refuse is a 400. */
 public final class DocumentParser {
     /** The most Lucene fields that one document may make. */
-    static final int MAX_VALUES = 100_000;
+    public static final int MAX_VALUES = 100_000;
 
     private static final int PREVIEW_LENGTH = 100;
 

@@ -28,6 +28,7 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * reported to {@link PrimaryLink#fail}.
  */
 public final class ShardWriter implements Closeable {
-    private static final double RAM_BUFFER_MB = 64;
+    /** Only a backstop: the caller flushes sooner, by what all of its shards hold. */
+    private static final double RAM_BUFFER_MB = 256;
 
     private final Home home;
     private final PrimaryLink link;
@@ -55,11 +57,11 @@ public final class ShardWriter implements Closeable {
     private final Object reportLock = new Object();
     private volatile boolean mergedSinceCapture;
 
-    /** Guards {@link #lookup} and the closing of its reader. It is not this writer's monitor, which a flush holds. */
-    private final Object lookupLock = new Object();
+    private volatile boolean loading;
+    private final IdLookups lookups = new IdLookups();
 
     private DirectoryReader reader;
-    private IdLookup lookup;
+
     /** The last capture's files stay until the next, so that the copy beside this writer need not download them. */
     private Runnable unpinLastCapture = () -> {};
 
@@ -95,7 +97,10 @@ public final class ShardWriter implements Closeable {
         this.markerFiles = new MarkerFiles(directory, term);
         this.amender = new Amender(base.segments());
         this.rowFiles = new RowFiles(directory, term, base.segments());
-        this.folding = new FoldingMergePolicy(new ShardMergePolicy(home.maxSegmentBytes()), amender);
+        this.folding = new FoldingMergePolicy(
+                new LoadMergePolicy(
+                        new ShardMergePolicy(home.maxSegmentBytes()), home.maxSegmentBytes(), () -> loading),
+                amender);
         IndexWriter opened = null;
         try {
             Promotion.commit(term, base.segments(), directory);
@@ -106,7 +111,7 @@ public final class ShardWriter implements Closeable {
                 segment.state().sideFiles().forEach(directory::adopt);
             // Deletes are applied but not written: they leave as doc ids.
             this.reader = DirectoryReader.open(writer, true, false);
-            this.lookup = new IdLookup(segmentsOf(reader), amender.bySegment(), null);
+            lookups.show(segmentsOf(reader), amender.bySegment());
         } catch (IOException | RuntimeException e) {
             abandonMerges();
             IOUtils.closeWhileHandlingException(opened, directory);
@@ -205,15 +210,35 @@ public final class ShardWriter implements Closeable {
 
     /** The same, with its place and the doc values of some numeric fields. */
     public @Nullable Found find(String id, boolean withSource, List<String> fields) throws IOException {
-        synchronized (lookupLock) {
-            ensureOpen();
-            try {
-                return lookup.find(id, withSource, fields);
-            } catch (IOException | RuntimeException | Error e) {
-                fail(e);
-                throw e;
-            }
+        ensureOpen();
+        try {
+            return lookups.find(id, withSource, fields);
+        } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+            throw e;
         }
+    }
+
+    /**
+     * Writes out the buffers that several threads have filled, ahead of a flush, which would take them one after another.
+     * It must not overlap a capture, or it could bring in documents from after the cut.
+     *
+     * @param sideBySide runs its argument once for each buffer, on as many threads
+     */
+    public synchronized void flushBuffers(IOConsumer<IORunnable> sideBySide) throws IOException {
+        try {
+            sideBySide.accept(() -> change(writer::flushNextBuffer));
+        } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    /** While a shard is being loaded its small segments are left to pile up, and are then merged many at once. */
+    public void setLoading(boolean now) throws IOException {
+        boolean ends = loading && !now;
+        loading = now;
+        if (ends) change(writer::maybeMerge);
     }
 
     /** Shows everything written so far to {@link #lookup}, and frees the memory that it took. */
@@ -232,10 +257,7 @@ public final class ShardWriter implements Closeable {
             if (next != null) reader = next;
             try (DirectoryReader _ = next == null ? null : old) {
                 amender.flushed(segmentsOf(old), segmentsOf(reader), amended);
-                IdLookup newer = new IdLookup(segmentsOf(reader), amender.bySegment(), lookup);
-                synchronized (lookupLock) {
-                    lookup = newer;
-                }
+                lookups.show(segmentsOf(reader), amender.bySegment());
             }
         } catch (IOException | RuntimeException | Error e) {
             fail(e);
@@ -379,9 +401,8 @@ public final class ShardWriter implements Closeable {
             if (closed) return;
             closed = true;
             abandonMerges();
-            synchronized (lookupLock) {
-                IOUtils.close(reader, markerFiles::close, writer::rollback, directory, unpinLastCapture::run);
-            }
+            lookups.close();
+            IOUtils.close(reader, markerFiles::close, writer::rollback, directory, unpinLastCapture::run);
         }
     }
 

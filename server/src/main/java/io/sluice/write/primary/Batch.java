@@ -2,6 +2,9 @@ package io.sluice.write.primary;
 
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
+import io.sluice.json.JsonSize;
+import io.sluice.mapping.DocumentParser;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Condition;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
@@ -16,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,15 +48,23 @@ final class Batch {
     private final Map<String, Document> latest = new HashMap<>();
 
     private final List<Logged> written = new ArrayList<>();
-    private long loadedBytes;
+    private final MemoryClaim memory;
+    private final int threads;
+    private final IndexedAhead ahead;
+    private final AtomicLong loadedBytes = new AtomicLong();
 
-    /** The operations at the positions in {@code failed} are known to fail, since their new fields were refused. */
+    /** The operations at the positions in {@code failed} are known to fail, since their new fields were refused. Those for which {@code memory} has no room are refused. */
     Batch(
             List<Operation> operations,
             Map<Integer, SluiceException> failed,
             Decider decider,
             ShardDocuments documents,
-            Ledger ledger) {
+            Ledger ledger,
+            MemoryClaim memory,
+            int threads) {
+        this.memory = memory;
+        this.threads = threads;
+        this.ahead = new IndexedAhead(operations, documents);
         this.operations = operations;
         this.failed = failed;
         this.decider = decider;
@@ -69,13 +82,18 @@ final class Batch {
     Map<Integer, Decision.NeedsMapping> prepare(long term) throws IOException {
         Map<Integer, Decision.NeedsMapping> additions = new LinkedHashMap<>();
         Set<String> ids = new HashSet<>();
+        int[] firsts = IntStream.range(0, prepared.length)
+                .filter(i -> !failed.containsKey(i) && ids.add(operations.get(i).id()))
+                .toArray();
+        failed.forEach((i, failure) -> prepared[i] = new Decision.Answer(new Outcome.Failed(failure)));
+        documents
+                .helpers()
+                .forEach(
+                        firsts.length,
+                        Math.min(threads, firsts.length / IndexedAhead.DOCUMENTS_FOR_A_THREAD),
+                        piece -> prepared[firsts[piece]] = decide(operations.get(firsts[piece])));
         for (int i = 0; i < prepared.length; i++) {
-            Operation operation = operations.get(i);
-            SluiceException failure = failed.get(i);
-            Decision decision;
-            if (failure != null) decision = prepared[i] = new Decision.Answer(new Outcome.Failed(failure));
-            else if (ids.add(operation.id())) decision = prepared[i] = decide(operation);
-            else decision = newFieldsOf(operation);
+            Decision decision = prepared[i] != null ? prepared[i] : newFieldsOf(operations.get(i));
             if (decision instanceof Decision.NeedsMapping needed) additions.put(i, needed);
         }
         return additions.keySet().stream().allMatch(i -> prepared[i] != null) ? additions : rehearse(term);
@@ -84,7 +102,7 @@ final class Batch {
     /** Goes through the batch as if Lucene took every write, so that a later one that would conflict adds no field. */
     private Map<Integer, Decision.NeedsMapping> rehearse(long term) throws IOException {
         Map<Integer, Decision.NeedsMapping> additions = new LinkedHashMap<>();
-        long loadedBefore = loadedBytes;
+        long loadedBefore = loadedBytes.get();
         long seqNo = ledger.maxSeqNo();
         for (int i = 0; i < prepared.length; i++) {
             String id = operations.get(i).id();
@@ -107,7 +125,7 @@ final class Batch {
             }
         }
         latest.clear();
-        loadedBytes = loadedBefore;
+        loadedBytes.set(loadedBefore);
         return additions;
     }
 
@@ -134,6 +152,7 @@ final class Batch {
         Outcome refusal = null;
         for (int i = 0; i < prepared.length; i++) {
             Operation operation = operations.get(i);
+            if (refusal == null) ahead.from(i, prepared, ledger.maxSeqNo() + 1 + written.size(), term, threads);
             Decision decision = prepared[i];
             prepared[i] = null;
             Outcome outcome = refusal != null
@@ -143,7 +162,7 @@ final class Batch {
                         case Decision.NeedsMapping _ ->
                             refused("the mapping changed while the write was being applied");
 
-                        case Decision.Write write -> store(operation, write, term);
+                        case Decision.Write write -> store(i, write, term);
                         case Decision.Amend amend -> amend(operation, amend, term);
                     };
             if (outcome.isRefusal()) refusal = outcome;
@@ -170,9 +189,9 @@ final class Batch {
 
     private Decision decide(Operation operation) throws IOException {
         boolean isUpdate = operation.action() instanceof Operation.Update;
-        if (isUpdate && loadedBytes > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
+        if (isUpdate && loadedBytes.get() > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
         Document earlier = latest.get(operation.id());
-        if (isUpdate && earlier != null) loadedBytes += earlier.sourceBytes();
+        if (isUpdate && earlier != null) loadedBytes.addAndGet(earlier.sourceBytes());
         if (earlier != null) return decide(operation, Held.unindexed(earlier));
         List<Amendment.Edit> edits = decider.plainEditsOf(operation);
         Held changed = edits == null ? null : documents.findChangedBy(operation.id(), edits);
@@ -180,11 +199,14 @@ final class Batch {
             return decider.amend(operation, changed, edits);
         Held current = documents.findHeld(operation.id(), decider.wantsSource(operation));
         if (current == null) current = Held.unindexed(ledger.markers().find(operation.id()));
-        if (isUpdate && current != null) loadedBytes += current.document().sourceBytes();
+        if (isUpdate && current != null)
+            loadedBytes.addAndGet(current.document().sourceBytes());
         return decide(operation, current);
     }
 
     private Decision decide(Operation operation, @Nullable Held current) {
+        if (!memory.tryAdd(memoryFor(operation, current)))
+            return new Decision.Answer(new Outcome.Failed(memory.refusal()));
         try {
             return decider.decide(operation, current);
         } catch (RuntimeException e) {
@@ -193,15 +215,27 @@ final class Batch {
         }
     }
 
-    private Outcome store(Operation operation, Decision.Write write, long term) throws IOException {
+    /** What the documents take while they are parsed, merged, indexed and logged. */
+    private static long memoryFor(Operation operation, @Nullable Held current) {
+        byte[] old = current == null ? null : current.document().source();
+        return switch (operation.action()) {
+            case Operation.Index index -> memoryFor(index.source()) + (old == null ? 0 : old.length);
+            case Operation.Update update ->
+                memoryFor(update.changes()) + memoryFor(old == null ? update.upsert() : old);
+            case Operation.Delete _, Operation.Get _ -> 0;
+        };
+    }
+
+    private static long memoryFor(byte @Nullable [] source) {
+        return source == null ? 0 : source.length + JsonSize.of(source).treeBytes(2L * DocumentParser.MAX_VALUES);
+    }
+
+    private Outcome store(int position, Decision.Write write, long term) throws IOException {
+        Operation operation = operations.get(position);
         Document document =
                 new Document(operation.id(), nextRevision(write.version(), term), write.routing(), write.source());
         try {
-            documents.store(
-                    document,
-                    write.fields(),
-                    write.indexedBy(),
-                    write.result() == Outcome.Result.CREATED || write.result() == Outcome.Result.NOT_FOUND);
+            ahead.store(position, document, write);
         } catch (AlreadyClosedException e) {
             throw new IOException(e);
         } catch (RuntimeException e) {

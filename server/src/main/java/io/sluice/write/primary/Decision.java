@@ -23,7 +23,12 @@ sealed interface Decision {
             byte @Nullable [] source,
             List<IndexableField> fields,
             IndexedBy indexedBy)
-            implements Decision {}
+            implements Decision {
+        /** Whether no document has its id. */
+        boolean findsNothing() {
+            return result == Result.CREATED || result == Result.NOT_FOUND;
+        }
+    }
 
     /**
      * A write whose edits make the same of the indexed document as indexing its new source would.

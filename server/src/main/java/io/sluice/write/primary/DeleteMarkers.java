@@ -58,7 +58,7 @@ final class DeleteMarkers {
     }
 
     @Nullable
-    Document find(String id) throws IOException {
+    synchronized Document find(String id) throws IOException {
         Marker marker = recent.get(id);
         for (int i = tables.size() - 1; marker == null && i >= 0; i--)
             marker = tables.get(i).find(id);

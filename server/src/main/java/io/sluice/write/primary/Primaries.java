@@ -11,6 +11,7 @@ import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
@@ -34,8 +35,6 @@ public final class Primaries implements AutoCloseable {
     /** Short, since the other requests in the same call wait as long. The router just sends it again. */
     private static final long MAX_PARK_MILLIS = 500;
 
-    private static final long EXPIRY_PERIOD_MILLIS = 5_000;
-
     private final CatalogService catalog;
     private final Schemas schemas;
     private final ClusterView cluster;
@@ -43,6 +42,7 @@ public final class Primaries implements AutoCloseable {
     private final Scheduler scheduler;
     private final MemoryBudget budget;
     private final WriteCapacity capacity;
+    private final HelperPool helpers;
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
     private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
@@ -59,6 +59,8 @@ public final class Primaries implements AutoCloseable {
         this.budget = budget;
         this.scheduler = scheduler;
         this.capacity = new WriteCapacity(scheduler, Runtime.getRuntime().availableProcessors(), budget.limitBytes());
+        this.helpers = new HelperPool(
+                scheduler.threads("write-helper"), Runtime.getRuntime().availableProcessors());
         this.catalog = catalog;
         this.schemas = schemas;
         this.cluster = cluster;
@@ -70,7 +72,7 @@ public final class Primaries implements AutoCloseable {
 
     private void expireNowAndThen() {
         if (closed) return;
-        scheduler.after(EXPIRY_PERIOD_MILLIS, this::expireNowAndThen);
+        scheduler.after(LoadPace.PERIOD_MILLIS, this::expireNowAndThen);
         active.values().forEach(ShardQueue::expire);
     }
 
@@ -79,7 +81,7 @@ public final class Primaries implements AutoCloseable {
             throws IOException {
         Mappings mappings = new Mappings(catalog, schemas, shard.indexUuid());
         PrimaryShard.Host host = new PrimaryShard.Host(
-                mappings, memory, scheduler, primary -> startedOrStopped(shard, primary, mappings));
+                mappings, memory, budget, helpers, scheduler, primary -> startedOrStopped(shard, primary, mappings));
         return PrimaryShard.open(term, storage, base, link, host);
     }
 
@@ -149,5 +151,6 @@ public final class Primaries implements AutoCloseable {
     public void close() {
         closed = true;
         capacity.close();
+        helpers.close();
     }
 }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * more than an equal share while the others leave it free. Thread-safe.
  */
 final class PrimaryMemory {
-    static final long SHARD_UNFLUSHED_BYTES = 48 << 20;
+    static final long SHARD_UNFLUSHED_BYTES = 160 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryMemory.class);
 
@@ -23,6 +23,15 @@ final class PrimaryMemory {
     PrimaryMemory(long heapBytes) {
         unflushedLimit = heapBytes / 8;
         amendedLimit = heapBytes / 16;
+    }
+
+    /** How many threads may work on a batch. Shards that want more than one share the cores. */
+    int threadsFor(ShardDocuments documents) {
+        int wanted = documents.pace().threads();
+        if (wanted == 1) return 1;
+        long rivals =
+                shards.stream().filter(shard -> shard.pace().threads() > 1).count();
+        return Math.clamp(documents.helpers().size() / Math.max(1, rivals), 1, wanted);
     }
 
     void add(ShardDocuments documents) {

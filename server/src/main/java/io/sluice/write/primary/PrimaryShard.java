@@ -8,7 +8,9 @@ import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
@@ -63,7 +65,13 @@ final class PrimaryShard implements Primary {
     }
 
     /** What a primary has from its node. The listener hears of its start and its stop. */
-    record Host(Mappings mappings, PrimaryMemory memory, Scheduler scheduler, Consumer<PrimaryShard> listener) {}
+    record Host(
+            Mappings mappings,
+            PrimaryMemory memory,
+            MemoryBudget budget,
+            HelperPool helpers,
+            Scheduler scheduler,
+            Consumer<PrimaryShard> listener) {}
 
     /** What came of a turn at a batch of writes. */
     sealed interface Turn {
@@ -80,7 +88,7 @@ final class PrimaryShard implements Primary {
         this.writer = writer;
         this.link = link;
         this.host = host;
-        this.documents = new ShardDocuments(writer);
+        this.documents = new ShardDocuments(writer, host.helpers());
         this.ledger = ledger;
     }
 
@@ -136,13 +144,27 @@ final class PrimaryShard implements Primary {
         if (mapping == null) return new Turn.NeedsMapping(Map.of());
         Decider decider =
                 new Decider(mapping.schema(), mapping.version(), host.memory().hasRoomToAmend());
-        Batch batch = new Batch(request.operations(), failed, decider, documents, ledger);
+        try (MemoryClaim memory = host.budget().open()) {
+            Batch batch = new Batch(
+                    request.operations(),
+                    failed,
+                    decider,
+                    documents,
+                    ledger,
+                    memory,
+                    host.memory().threadsFor(documents));
+            return prepareAndApply(batch, request.stamp(), inDoubt, mapping.id());
+        }
+    }
+
+    private Turn prepareAndApply(Batch batch, Stamp stamp, boolean inDoubt, Definition.Id definition)
+            throws IOException {
         Map<Integer, Decision.NeedsMapping> additions = batch.prepare(term);
         if (!additions.isEmpty()) return new Turn.NeedsMapping(additions);
         lock.lock();
         try {
             if (!isActive()) return answered(new ShardReply.NotHere());
-            return new Turn.Answered(after(apply(batch, request.stamp(), inDoubt, mapping.id()), batch.outcomes()));
+            return new Turn.Answered(after(apply(batch, stamp, inDoubt, definition), batch.outcomes()));
         } finally {
             lock.unlock();
         }
@@ -210,6 +232,7 @@ final class PrimaryShard implements Primary {
         lock.lock();
         try {
             if (index == null || !isActive()) return;
+            documents.tick();
             if (ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
             // A quiet shard too must say when it is done with older mappings, or cleanup would have to keep them all.
             if (index.mappingVersion() > ledger.mappingVersion()) dirty = true;

@@ -4,15 +4,43 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
+import io.sluice.mapping.Schema;
 import io.sluice.write.Document;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Brings a new primary from its base to the end of its predecessor's log. */
+/**
+ * Brings a new primary from its base toward the end of its predecessor's log. Several threads parse and index, each id's
+ * writes on one of them, and the caller's thread then notes the writes in order.
+ */
 final class Replay {
     private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
+
+    /** Writes wait for a replay, so it gets threads sooner than a load does. */
+    private static final int BYTES_FOR_A_THREAD = 256 << 10;
+
+    private static final int GROUPS_FOR_A_THREAD = 8;
+    private static final int BYTES_AT_ONCE = 8 << 20;
+
+    private static final class Step {
+        final Logged write;
+        final Mappings.Versioned mapping;
+
+        /** Release 0.1.0 acknowledged it, under a mapping that may be gone. */
+        final boolean lenient;
+
+        IndexedBy indexedBy = IndexedBy.UNKNOWN;
+
+        Step(Logged write, Mappings.Versioned mapping, boolean lenient) {
+            this.write = write;
+            this.mapping = mapping;
+            this.lenient = lenient;
+        }
+    }
 
     private Replay() {}
 
@@ -25,6 +53,8 @@ final class Replay {
             long nowMillis)
             throws IOException {
         long inBase = ledger.lastRecord();
+        List<Step> steps = new ArrayList<>();
+        long stepBytes = 0;
         for (byte[] bytes : records) {
             LogRecord record = LogRecord.parse(bytes);
             if (record.number() <= inBase) continue;
@@ -33,41 +63,70 @@ final class Replay {
                     : mappings.require(record.mappingVersion());
             ledger.record(record, nowMillis);
             ledger.usedMapping(mapping.version());
-            for (Logged write : record.written()) {
-                Document document = write.document();
-                if (write.edits() != null) documents.amend(document.id(), null, document.revision(), write.edits());
-                else if (record.namesItsDefinition()) store(document, mapping, documents);
-                else storeLeniently(document, mapping, documents);
-            }
-            memory.relieve(documents);
+            for (Logged write : record.written()) steps.add(new Step(write, mapping, !record.namesItsDefinition()));
+            // Release 0.1.0 could put 64 MB in one slot, which is too much to take up at once.
+            stepBytes += bytes.length;
+            if (stepBytes < BYTES_AT_ONCE) continue;
+            apply(steps, documents, memory);
+            steps.clear();
+            stepBytes = 0;
         }
+        apply(steps, documents, memory);
     }
 
-    private static void store(Document document, Mappings.Versioned mapping, ShardDocuments documents)
-            throws IOException {
+    private static void apply(List<Step> steps, ShardDocuments documents, PrimaryMemory memory) throws IOException {
+        List<Step> whole =
+                steps.stream().filter(step -> step.write.edits() == null).toList();
+        long bytes = whole.stream()
+                .mapToLong(step -> step.write.document().sourceBytes())
+                .sum();
+        int threads = Math.clamp(
+                Math.max(bytes / BYTES_FOR_A_THREAD, memory.threadsFor(documents)),
+                1,
+                documents.helpers().size());
+        List<List<Step>> groups = List.copyOf(whole.stream()
+                .collect(Collectors.groupingBy(step -> Math.floorMod(
+                        step.write.document().id().hashCode(), threads == 1 ? 1 : threads * GROUPS_FOR_A_THREAD)))
+                .values());
+        documents.indexSideBySide(groups.size(), threads, group -> {
+            for (Step step : groups.get(group)) {
+                if (step.lenient) indexLeniently(step, documents);
+                else index(step, documents);
+            }
+        });
+        for (Step step : steps) {
+            Document document = step.write.document();
+            if (step.write.edits() == null) documents.remember(document, step.indexedBy);
+            else documents.amend(document.id(), null, document.revision(), step.write.edits());
+        }
+        memory.relieve(documents);
+    }
+
+    private static void index(Step step, ShardDocuments documents) throws IOException {
+        Document document = step.write.document();
         byte[] source = document.source();
+        Schema schema = step.mapping.schema();
         ParsedDocument parsed = source == null
                 ? new ParsedDocument.Fields(List.of())
-                : DocumentParser.parse(mapping.schema(), document.id(), source);
+                : DocumentParser.parse(schema, document.id(), source);
         if (!(parsed instanceof ParsedDocument.Fields fields)) {
             throw new CorruptDataException("the document at sequence number "
                     + document.revision().seqNo() + " does not fit the mapping that its log record names");
         }
-        documents.store(
-                document,
-                fields.fields(),
-                Decider.indexedBy(mapping.schema(), mapping.version(), document.sourceBytes(), fields.fields()),
-                false);
+        step.indexedBy = Decider.indexedBy(schema, step.mapping.version(), document.sourceBytes(), fields.fields());
+        documents.index(document, fields.fields(), step.indexedBy, false);
     }
 
-    /** For a write that release 0.1.0 acknowledged, under a mapping that may be gone. It is kept even if the newest would refuse it. */
-    private static void storeLeniently(Document document, Mappings.Versioned mapping, ShardDocuments documents)
-            throws IOException {
+    /** The write is kept even if the newest mapping would refuse it. */
+    private static void indexLeniently(Step step, ShardDocuments documents) throws IOException {
+        Document document = step.write.document();
         byte[] source = document.source();
         try {
-            documents.store(
+            documents.index(
                     document,
-                    source == null ? List.of() : DocumentParser.parseLenient(mapping.schema(), document.id(), source),
+                    source == null
+                            ? List.of()
+                            : DocumentParser.parseLenient(step.mapping.schema(), document.id(), source),
                     IndexedBy.UNKNOWN,
                     false);
         } catch (RuntimeException e) {
@@ -75,7 +134,7 @@ final class Replay {
                     "the document at sequence number {} no longer fits its mapping; only its id and source are kept",
                     document.revision().seqNo(),
                     e);
-            documents.store(document, List.of(), IndexedBy.UNKNOWN, false);
+            documents.index(document, List.of(), IndexedBy.UNKNOWN, false);
         }
     }
 }

@@ -5,25 +5,34 @@ import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.writer.Place;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.runtime.HelperPool;
 import io.sluice.write.Document;
 import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A primary's documents as of its latest write: the index, and in memory those that its reader does not show yet. One
- * thread at a time finds and stores; any other may flush meanwhile.
+ * thread at a time stores, and may have others find and {@link #index} for it. Any other may flush meanwhile.
  */
 final class ShardDocuments {
     private final ShardWriter writer;
     private final Unflushed unflushed = new Unflushed();
+    private final HelperPool helpers;
+    private final LoadPace pace = new LoadPace();
+
+    /** How many threads have indexed at once since the last flush, each into a buffer of its own. */
+    private final AtomicInteger buffers = new AtomicInteger();
+
     private volatile long lastSeqNo = -1;
     private volatile long writerBytes;
 
-    ShardDocuments(ShardWriter writer) {
+    ShardDocuments(ShardWriter writer, HelperPool helpers) {
+        this.helpers = helpers;
         this.writer = writer;
     }
 
@@ -82,6 +91,13 @@ final class ShardDocuments {
      */
     void store(Document document, List<IndexableField> fields, IndexedBy indexedBy, boolean knownNew)
             throws IOException {
+        index(document, fields, indexedBy, knownNew);
+        remember(document, indexedBy);
+    }
+
+    /** The first half of {@link #store}. Several threads may call it at once, for different ids. */
+    void index(Document document, List<IndexableField> fields, IndexedBy indexedBy, boolean knownNew)
+            throws IOException {
         Revision revision = document.revision();
         byte[] source = document.source();
         if (source != null) {
@@ -99,8 +115,33 @@ final class ShardDocuments {
         } else if (!knownNew) {
             writer.delete(document.id());
         }
+    }
+
+    /** The second half, which is called in the order of sequence numbers. */
+    void remember(Document document, IndexedBy indexedBy) {
         unflushed.add(new Held(document, indexedBy, null));
-        applied(revision);
+        if (!document.deleted()) pace.onIndexed(document.sourceBytes());
+        applied(document.revision());
+    }
+
+    /** For pieces that call {@link #index}. */
+    void indexSideBySide(int count, int threads, HelperPool.Pieces pieces) throws IOException {
+        buffers.accumulateAndGet(threads, Math::max);
+        helpers.forEach(count, threads, pieces);
+    }
+
+    HelperPool helpers() {
+        return helpers;
+    }
+
+    LoadPace pace() {
+        return pace;
+    }
+
+    /** Call it once in each {@link LoadPace#PERIOD_MILLIS}. */
+    void tick() throws IOException {
+        pace.tick();
+        writer.setLoading(pace.isLoading());
     }
 
     /** @param place where it was found, if that is known */
@@ -118,6 +159,7 @@ final class ShardDocuments {
 
     void flush() throws IOException {
         long covered = lastSeqNo;
+        flushBuffers();
         writer.flush();
         forgetThrough(covered);
     }
@@ -125,9 +167,16 @@ final class ShardDocuments {
     /** Nothing may be stored until {@code onCut} runs; see {@link ShardWriter#capture(Runnable)}. */
     ShardWriter.Capture capture(Runnable onCut) throws IOException {
         long covered = lastSeqNo;
+        flushBuffers();
         ShardWriter.Capture capture = writer.capture(onCut);
         forgetThrough(covered);
         return capture;
+    }
+
+    private void flushBuffers() throws IOException {
+        writer.setLoading(pace.isLoading());
+        int count = buffers.getAndSet(0);
+        if (count > 1) writer.flushBuffers(flushOne -> helpers.forEach(count, count, _ -> flushOne.run()));
     }
 
     /** Only after the reader shows them, so that {@link #find} always has one or the other. */

@@ -6,7 +6,9 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
@@ -37,11 +39,18 @@ final class ShardRig implements AutoCloseable {
     long nowMillis;
     long term;
     ShardQueue queue;
+    final MemoryBudget budget = new MemoryBudget(256 << 20);
+    private final HelperPool helpers;
     private Primary.@Nullable Capture published;
     private long checkpoints;
     private long stamps;
 
     ShardRig(Path folder, String mappingsJson, long heapBytes) throws IOException {
+        this(folder, mappingsJson, heapBytes, 4);
+    }
+
+    ShardRig(Path folder, String mappingsJson, long heapBytes, int cores) throws IOException {
+        helpers = new HelperPool(Scheduler.system().threads("helper"), cores);
         catalog = new FakeCatalog(1, mappingsJson.replace('\'', '"'));
         mappings = new Mappings(catalog, new Schemas(catalog), "u1");
         memory = new PrimaryMemory(heapBytes);
@@ -56,7 +65,7 @@ final class ShardRig implements AutoCloseable {
                 storage,
                 published == null ? null : published.snapshot(),
                 link,
-                new PrimaryShard.Host(mappings, memory, new StoppedClock(() -> nowMillis), _ -> {}));
+                new PrimaryShard.Host(mappings, memory, budget, helpers, new StoppedClock(() -> nowMillis), _ -> {}));
         primary.replay(records);
         queue = new ShardQueue(
                 primary,
@@ -117,5 +126,6 @@ final class ShardRig implements AutoCloseable {
         primary.close();
         storage.close();
         resources.close();
+        helpers.close();
     }
 }

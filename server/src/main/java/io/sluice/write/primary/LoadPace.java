@@ -1,0 +1,43 @@
+package io.sluice.write.primary;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Tells from how much a shard has indexed lately whether it is being loaded, and how many threads that is worth. Each
+ * thread fills a segment of its own, so a shard that one thread keeps up with must not get more. Thread-safe.
+ */
+final class LoadPace {
+    /** How often {@link #tick} is called. */
+    static final long PERIOD_MILLIS = 5_000;
+
+    /** A quarter of what one thread indexes in a period, so that a shard which is held back by its threads gets more. */
+    private static final long BYTES_FOR_A_THREAD = 8 << 20;
+
+    private static final long LOADING_BYTES = 24 << 20;
+
+    /** What a document costs to index beside its bytes. */
+    private static final int BYTES_FOR_A_DOCUMENT = 200;
+
+    private final AtomicLong thisPeriod = new AtomicLong();
+    private volatile long lastPeriod;
+
+    void onIndexed(int sourceBytes) {
+        thisPeriod.addAndGet(BYTES_FOR_A_DOCUMENT + sourceBytes);
+    }
+
+    void tick() {
+        lastPeriod = thisPeriod.getAndSet(0);
+    }
+
+    int threads() {
+        return (int) Math.min(Short.MAX_VALUE, 1 + recentBytes() / BYTES_FOR_A_THREAD);
+    }
+
+    boolean isLoading() {
+        return recentBytes() >= LOADING_BYTES;
+    }
+
+    private long recentBytes() {
+        return Math.max(thisPeriod.get(), lastPeriod);
+    }
+}

@@ -1,0 +1,69 @@
+package io.sluice.index.writer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.lucene.document.BinaryDocValuesField;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
+
+/** At a hundredth of the real sizes. */
+final class LoadMergePolicyTest {
+    private static final int FLUSH_BYTES = 35_000;
+    private static final long WIDE_BYTES = 4_800_000;
+
+    private final AtomicBoolean loading = new AtomicBoolean(true);
+    private final Random random = new Random(1);
+    private long mergedBytes;
+
+    @Test
+    void aLoadIsMergedOnceAndLeavesFewSegments() throws IOException {
+        try (IndexWriter writer = writer()) {
+            // Lucene tells the warmer of merges only once a reader has been opened.
+            assertThat(segments(writer)).isZero();
+            for (int i = 0; i < 1_900; i++) flush(writer);
+            assertThat(segments(writer)).isBetween(40, 150);
+            loading.set(false);
+            writer.maybeMerge();
+
+            assertThat(segments(writer)).isLessThanOrEqualTo(16);
+            assertThat(mergedBytes).isBetween(1_800L * FLUSH_BYTES, 1_950L * FLUSH_BYTES);
+        }
+    }
+
+    private IndexWriter writer() throws IOException {
+        MergePolicy tiers = new TieredMergePolicy().setFloorSegmentMB(0.16).setSegmentsPerTier(8);
+        return new IndexWriter(
+                new ByteBuffersDirectory(),
+                new IndexWriterConfig()
+                        .setMergePolicy(new LoadMergePolicy(tiers, WIDE_BYTES, loading::get))
+                        .setMergeScheduler(new SerialMergeScheduler())
+                        .setMaxFullFlushMergeWaitMillis(0)
+                        .setMergedSegmentWarmer(reader -> mergedBytes +=
+                                ((SegmentReader) reader).getSegmentInfo().sizeInBytes()));
+    }
+
+    private void flush(IndexWriter writer) throws IOException {
+        byte[] noise = new byte[FLUSH_BYTES];
+        random.nextBytes(noise);
+        writer.addDocument(List.of(new BinaryDocValuesField("noise", new BytesRef(noise))));
+        writer.flush();
+    }
+
+    private static int segments(IndexWriter writer) throws IOException {
+        try (DirectoryReader reader = DirectoryReader.open(writer)) {
+            return reader.leaves().size();
+        }
+    }
+}
