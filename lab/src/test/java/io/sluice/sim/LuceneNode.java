@@ -126,8 +126,7 @@ final class LuceneNode implements Machine {
                     fibers, stored, transport, this::audience, new Retirement(fibers, bucket)::retire);
             MemoryBudget memory = new MemoryBudget(256 << 20);
             primaries = new Primaries(catalog, new Schemas(catalog), view, transport, scheduler, memory);
-            resources = new IndexResources(
-                    merge -> scheduler.threads("merge").newThread(merge).start());
+            resources = new IndexResources(scheduler.threads("index"));
             ShardHost host = notingStorages(LuceneHosts.on(directory, resources, catalog, primaries));
             NodeContext context = new NodeContext(
                     fibers, bucket, transport, view, host, GRACE_MILLIS, site.packBytes(), site.logBytes(), () -> {});

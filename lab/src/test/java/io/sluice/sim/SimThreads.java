@@ -5,7 +5,9 @@ import java.lang.reflect.Constructor;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
@@ -27,6 +29,7 @@ final class SimThreads {
     private final Thread carrier = Thread.currentThread();
     private final Set<Task> runnable = Collections.synchronizedSet(new LinkedHashSet<>());
     private final Set<Task> onMonitors = new LinkedHashSet<>();
+    private final Queue<Task> wokenFromOutside = new ConcurrentLinkedQueue<>();
     private volatile @Nullable Thread running;
     private volatile boolean released;
 
@@ -72,6 +75,9 @@ final class SimThreads {
 
     /** The JVM hands back a thread that gets a monitor from a thread of its own, so it is waited for, and runs at once. */
     private void resumeFromMonitors() {
+        for (Task task; (task = wokenFromOutside.poll()) != null; ) {
+            if (task.step.get() != null) onMonitors.add(task);
+        }
         for (Task task : List.copyOf(onMonitors)) {
             if (!task.process.responsive()) continue;
             long deadline = System.nanoTime() + MONITOR_WAIT_MILLIS * 1_000_000;
@@ -112,9 +118,9 @@ final class SimThreads {
             runnable.add(this);
             Thread waker = Thread.currentThread();
             if (released) runFree();
+            else if (!waker.equals(carrier) && !waker.equals(running)) wokenFromOutside.add(this);
             // One that is handed back as it leaves had only met a real thread at a monitor, which must draw no number.
-            else if (!thread.equals(running) && (waker.equals(carrier) || waker.equals(running)))
-                process.deliver(0, this::run);
+            else if (!thread.equals(running)) process.deliver(0, this::run);
         }
 
         boolean mayBeComing() {

@@ -24,14 +24,7 @@ public final class IndexResources implements AutoCloseable {
     private final MergeLanes mergeLanes;
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(daemons("file-watch"));
     private final ScheduledExecutorService scrubber = Executors.newSingleThreadScheduledExecutor(daemons("file-scrub"));
-    private final ExecutorService releaser = new ThreadPoolExecutor(
-            2,
-            2,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_RELEASES),
-            daemons("index-release"),
-            (task, _) -> task.run());
+    private final ExecutorService releaser;
     private final DiskRoom room = new DiskRoom();
     private final Set<FileAudit> audits = ConcurrentHashMap.newKeySet();
 
@@ -39,16 +32,24 @@ public final class IndexResources implements AutoCloseable {
         this(Limits.standard());
     }
 
-    /** @param mergeThreads starts a thread for each task */
-    public IndexResources(Executor mergeThreads) {
-        this(Limits.standard(), mergeThreads);
+    /** Merges and releases run on these threads, as a simulation needs. */
+    public IndexResources(ThreadFactory threads) {
+        this(Limits.standard(), merge -> threads.newThread(merge).start(), threads);
     }
 
     IndexResources(Limits limits) {
-        this(limits, LowPriority.threads("merge-"));
+        this(limits, LowPriority.threads("merge-"), daemons("index-release"));
     }
 
-    private IndexResources(Limits limits, Executor mergeThreads) {
+    private IndexResources(Limits limits, Executor mergeThreads, ThreadFactory releaseThreads) {
+        this.releaser = new ThreadPoolExecutor(
+                2,
+                2,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_QUEUED_RELEASES),
+                releaseThreads,
+                (task, _) -> task.run());
         this.mergeLanes = new MergeLanes(Runtime.getRuntime().availableProcessors(), mergeThreads);
         this.limits = limits;
         long pause = limits.auditInterval().toMillis();
