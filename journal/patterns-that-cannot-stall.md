@@ -19,5 +19,16 @@ So the steps from one starting place are limited too, which bounds the depth, an
 **Queries** use Lucene's automata, which run in linear time. Only building them is a risk: Lucene writes out `((a{999}){999}){999}` before it checks
 any limit, so the size is first estimated from the parsed pattern. A thousand clauses that each pass could still add up, as wildcards always could, so a query's automata share one budget.
 
+The first limits passed their unit tests and still stalled a real node, which was busy with other work:
+
+| Request | First limits | What was wrong | Now |
+|---|---|---|---|
+| A document with 90,000 short values, each just within its steps | Accepted after 18.6 s | The cap was for each text. A document's texts now share it | 400 in 0.7 s |
+| `(\w*\W*){400}` | 400 after 11 s | Lucene's work limit does not count the transitions between optional parts | 400 in 0.01 s |
+| 1,000 clauses of `(.*){300}`, or of 300 stars in a wildcard | Over 30 s | The budget counted the automata's bytes, and these end up tiny. It now also counts the square of the optional parts, before building | 400 in 0.06 s |
+
+Steps are also earned as the text goes by, so a pattern that is quadratic on a long text fails near its start: a bulk of 1,000 such documents is refused in 2.4 s.
+What remains is linear. A document that stays just within the limit took 22 µs a character, against 0.3 µs with an ordinary pattern, and the slowest query found within the limits took 0.9 s.
+
 **Checked against OpenSearch 3.5.0**, with 621 requests on the new filters, queries, sorts and statistics: 614 answers were the same. Four differed because a malformed pattern on an
 unmapped field is not read here, one because OpenSearch failed with a 500, one in its bound on count errors, and one in the statistics of dates.

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.mapping.analysis.MeteredPattern;
 import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.Mapped;
 import io.sluice.mapping.field.MappedField;
@@ -76,7 +77,10 @@ public final class DocumentParser {
                 throw SluiceException.mapping("failed to parse: a document must be a JSON object in UTF-8");
             }
             var pass = new DocumentParser(schema, id, json, lenient);
-            pass.object(schema.root());
+            MeteredPattern.sharingSteps(() -> {
+                pass.object(schema.root());
+                return pass;
+            });
             if (json.nextToken() != null)
                 throw SluiceException.mapping("failed to parse: there is text after the document");
             return pass;

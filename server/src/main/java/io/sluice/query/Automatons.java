@@ -1,5 +1,6 @@
 package io.sluice.query;
 
+import io.sluice.error.SluiceException;
 import java.util.function.LongConsumer;
 
 /**
@@ -12,7 +13,29 @@ public final class Automatons {
 
     private static final ScopedValue<LongConsumer> LISTENER = ScopedValue.newInstance();
 
+    /**
+     * Making an automaton deterministic takes at least the square of its pattern's optional and repeated parts, however small the
+     * result is. This allows one pattern with 200 of them, or a thousand with five.
+     */
+    private static final double MAX_EFFORT = 40_000;
+
+    private static final ScopedValue<double[]> EFFORT = ScopedValue.newInstance();
+
     private Automatons() {}
+
+    /** Does work whose patterns share one limit on the time to build them. */
+    public static <T, E extends Exception> T sharingEffort(ScopedValue.CallableOp<T, E> work) throws E {
+        return ScopedValue.where(EFFORT, new double[1]).call(work);
+    }
+
+    /** Comes before a pattern is built. */
+    static void spend(double optionalParts) {
+        double[] spent = EFFORT.orElse(new double[1]);
+        spent[0] += optionalParts * optionalParts;
+        if (spent[0] > MAX_EFFORT)
+            throw SluiceException.illegalArgument(
+                    "the patterns are too complex together: they have too many optional or repeated parts");
+    }
 
     /** Does the work, and tells the listener the size of each automaton that it makes. The listener may throw. */
     public static <T, E extends Exception> T counting(LongConsumer listener, ScopedValue.CallableOp<T, E> work)

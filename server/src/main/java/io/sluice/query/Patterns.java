@@ -36,6 +36,11 @@ final class Patterns {
         MappedTerms terms = terms(field, "wildcard");
         String normalized = mapLiterals(pattern, literal -> terms.term(literal).utf8ToString());
         Term term = limited(new Term(field.name(), normalized));
+        Automatons.spend((double) WILDCARD_PART
+                .matcher(normalized)
+                .results()
+                .filter(part -> part.group().equals("*"))
+                .count());
         if (!ignoreCase) return new WildcardQuery(term, WORK_LIMIT, terms.rewriteMethod());
         List<Automaton> parts = new ArrayList<>(List.of(Automata.makeEmptyString()));
         WILDCARD_PART

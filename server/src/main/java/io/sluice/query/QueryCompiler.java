@@ -38,7 +38,8 @@ public final class QueryCompiler {
         var scope = new QueryScope(schema, nowMillis);
         try {
             return new CompiledQuery(
-                    Queries.requireFiniteBoosts(new QueryCompiler(scope).query(query)), scope.usedNow());
+                    Queries.requireFiniteBoosts(Automatons.sharingEffort(() -> new QueryCompiler(scope).query(query))),
+                    scope.usedNow());
         } catch (IndexSearcher.TooManyClauses e) {
             throw new SluiceException(
                     400, "too_many_clauses", "a query may have at most " + e.getMaxClauseCount() + " clauses");

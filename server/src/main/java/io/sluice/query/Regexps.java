@@ -9,12 +9,13 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.RegexpQuery;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
+import org.jspecify.annotations.Nullable;
 
 /** Lucene's regular expressions. They run as automata, in time that no term can stretch, so only building one needs a limit. */
 public final class Regexps {
     private static final int MAX_LENGTH = 1_000;
 
-    /** Lucene writes every counted repeat out before it checks any limit, and joining optional parts takes the square of this. */
+    /** Lucene writes every counted repeat out before it checks any limit. */
     private static final int MAX_PARTS = 1_000;
 
     /** Lucene's parser calls itself at each one. */
@@ -46,6 +47,7 @@ public final class Regexps {
         if (parts(parsed) > MAX_PARTS)
             throw new IllegalArgumentException(
                     "with its repetitions written out the pattern is longer than " + MAX_PARTS + " characters");
+        Automatons.spend(optionalParts(parsed));
         return parsed;
     }
 
@@ -86,6 +88,19 @@ public final class Regexps {
             case REGEXP_STRING -> Math.max(1, pattern.s.length());
             case REGEXP_INTERVAL -> 30.0 + pattern.digits;
             default -> 1;
+        };
+    }
+
+    /** How many of its parts, once they are written out, can be skipped or repeated. */
+    private static double optionalParts(@Nullable RegExp pattern) {
+        if (pattern == null) return 0;
+        double inside = optionalParts(pattern.exp1) + optionalParts(pattern.exp2);
+        return switch (pattern.kind) {
+            case REGEXP_OPTIONAL, REGEXP_REPEAT, REGEXP_ANYSTRING -> inside + 1;
+            case REGEXP_REPEAT_MIN -> inside * (pattern.min + 1.0) + 1;
+            case REGEXP_REPEAT_MINMAX -> inside * pattern.max + (pattern.min < pattern.max ? 1 : 0);
+            case REGEXP_STRING -> pattern.s.isEmpty() ? 1 : 0;
+            default -> inside;
         };
     }
 }

@@ -45,6 +45,8 @@ class RegexpsTest {
             strings = {
                 "((a{999}){999}){999}",
                 "(a?){5000}",
+                "(.*){999}",
+                "(a|()){400}",
                 ".*a.{30}",
                 "a{2000000000,}",
                 "(.*a.{9})&(.*b.{9})&(.*c.{9})&(.*d.{9})"
@@ -58,7 +60,13 @@ class RegexpsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{'regexp': {'sku': '.*a.{9}'}}", "{'wildcard': {'sku': '*a?????????'}}"})
+    @ValueSource(
+            strings = {
+                "{'regexp': {'sku': '.*a.{9}'}}",
+                "{'wildcard': {'sku': '*a?????????'}}",
+                "{'regexp': {'sku': '(.*){50}'}}",
+                "{'wildcard': {'sku': '********************'}}"
+            })
     void soAreManyThatPassOneByOne(String clause) {
         QueryCompiler.compile(SCHEMA, json(clause), 0);
         ObjectNode many = json("{'bool': {'should': [" + String.join(",", Collections.nCopies(1_000, clause)) + "]}}");

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,7 +25,10 @@ public final class MeteredPattern {
     /** Enough for a pattern that tries every stretch of a short text, and for a few hundred looks at each character of a long one. */
     private static final int STEPS_PER_CHARACTER = 1_000;
 
-    private static final int MAX_STEPS = 50_000_000;
+    /** For one text, or for all those of one document. */
+    private static final int MAX_STEPS = 30_000_000;
+
+    private static final ScopedValue<long[]> SHARED_STEPS = ScopedValue.newInstance();
 
     /** The matcher recurses as it goes, so this is what bounds its stack. */
     private static final int MAX_STEPS_AT_ONE_PLACE = 100_000;
@@ -73,8 +77,13 @@ public final class MeteredPattern {
         return out.toString();
     }
 
+    /** Does work in which all patterns and texts share one limit, since a document can have a hundred thousand texts. */
+    public static <T, E extends Exception> T sharingSteps(ScopedValue.CallableOp<T, E> work) throws E {
+        return ScopedValue.where(SHARED_STEPS, new long[] {MAX_STEPS}).call(work);
+    }
+
     public boolean matches(String text) {
-        return withEnoughStack(() -> matcher(new Meter(text)).matches());
+        return metered(text, meter -> matcher(meter).matches());
     }
 
     /** The text from {@code start} to {@code end} became what lies from {@code newStart} to {@code newEnd}. */
@@ -90,14 +99,13 @@ public final class MeteredPattern {
 
     /** A result over the given length is a 400. */
     Replaced replace(String text, Replacement replacement, boolean all, int maxLength) {
-        return withEnoughStack(() -> {
-            Meter meter = new Meter(text);
+        return metered(text, meter -> {
             Matcher match = matcher(meter);
             StringBuilder out = new StringBuilder();
             List<Edit> edits = new ArrayList<>();
             int done = 0;
             for (int at = 0; at <= text.length(); ) {
-                meter.leftHere = MAX_STEPS_AT_ONE_PLACE;
+                meter.reach(at);
                 if (match.region(at, text.length()).lookingAt()) {
                     int newStart = out.append(text, done, at).length();
                     done = match.end();
@@ -118,6 +126,18 @@ public final class MeteredPattern {
 
     private Matcher matcher(Meter text) {
         return pattern.matcher(text).useTransparentBounds(true).useAnchoringBounds(false);
+    }
+
+    /** Only a run that ends is charged, since one that overflows its stack gets further or less far by chance. */
+    private <T> T metered(String text, Function<Meter, T> work) {
+        long[] shared = SHARED_STEPS.orElse(new long[] {MAX_STEPS});
+        long allowed = Math.min(shared[0], (text.length() + 1L) * STEPS_PER_CHARACTER);
+        return withEnoughStack(() -> {
+            Meter meter = new Meter(text, allowed);
+            T result = work.apply(meter);
+            shared[0] -= allowed - meter.left;
+            return result;
+        });
     }
 
     /** Whether a thread's own stack is enough depends on what has been compiled so far, and must not decide the outcome. */
@@ -142,16 +162,25 @@ public final class MeteredPattern {
     private final class Meter implements CharSequence {
         private final String text;
         private long left;
+        private int reached;
         private int leftHere = MAX_STEPS_AT_ONE_PLACE;
 
-        Meter(String text) {
+        Meter(String text, long allowed) {
             this.text = text;
-            this.left = Math.min(MAX_STEPS, (text.length() + 1L) * STEPS_PER_CHARACTER);
+            this.left = allowed;
+        }
+
+        /** Steps are earned as the text goes by, so a pattern that is too slow for a long text is refused near its start. */
+        void reach(int place) {
+            leftHere =
+                    (int) Math.min(MAX_STEPS_AT_ONE_PLACE, leftHere + (long) (place - reached) * STEPS_PER_CHARACTER);
+            reached = place;
         }
 
         private void step() {
             if (--left < 0 || --leftHere < 0)
-                throw refusal("takes too many steps on a text of " + text.length() + " characters");
+                throw refusal(
+                        "takes too many steps on a text of " + text.length() + " characters, or on its whole document");
         }
 
         @Override

@@ -35,7 +35,8 @@ public final class SearchBody {
         JsonNode json = Json.parse(bytes);
         JsonOptions options = Options.of("search", json.isMissingNode() ? Json.object() : json);
         this.request = SearchRequest.parse(options);
-        this.aggregations = Automatons.counting(this::countAutomaton, () -> Aggregations.parse(options));
+        this.aggregations = Automatons.counting(
+                this::countAutomaton, () -> Automatons.sharingEffort(() -> Aggregations.parse(options)));
         options.finish();
         this.lookups = TermsLookup.in(json);
     }

@@ -258,7 +258,12 @@ public final class LocalSearcher implements ShardSearcher {
         return lane.submit(
                 pulse -> {
                     try {
-                        return Automatons.counting(pulse::hold, () -> work.run(pulse));
+                        return Automatons.counting(
+                                bytes -> {
+                                    pulse.beat();
+                                    pulse.hold(bytes);
+                                },
+                                () -> work.run(pulse));
                     } catch (IndexSearcher.TooManyClauses e) {
                         throw new SluiceException(
                                 400,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,15 @@ class MeteredPatternTest {
                         .inText(new StringReader("ab".repeat(500_000)))
                         .read())
                 .hasMessageContaining("too many steps");
+    }
+
+    @Test
+    void theTextsOfOneDocumentShareALimit() {
+        MeteredPattern pattern = new MeteredPattern("(.*a){20}x", 0);
+        assertThat(pattern.matches("a".repeat(9))).isFalse();
+        assertThatThrownBy(() -> MeteredPattern.sharingSteps(
+                        () -> IntStream.range(0, 100_000).anyMatch(_ -> pattern.matches("a".repeat(9)))))
+                .hasMessageContaining("whole document");
     }
 
     @Test
