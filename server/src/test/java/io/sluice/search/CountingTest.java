@@ -127,7 +127,7 @@ class CountingTest {
             int id = random.nextInt(random.nextBoolean() ? 40 : items);
             switch (random.nextInt(kinds)) {
                 case 0 -> shardOf(id).delete("" + id);
-                case 1, 2, 3 -> shardOf(id).delete("" + id);
+                case 1, 2, 3 -> shardOf(id).amend("" + id, facets.change());
                 default -> shardOf(id).put("" + id, facets.item());
             }
         }

@@ -247,6 +247,7 @@ public final class Aggregations {
 
         public void collect(Batch batch, Bucket bucket, Runnable pulse) throws IOException {
             bucket.count += batch.size;
+            batch.forgetNumbers();
             for (int i = 0; i < readers.length; i++) {
                 pulse.run();
                 if (readers[i].tookAll(batch, bucket.tallies[i])) continue;

@@ -55,7 +55,10 @@ class TermBuckets {
         if (ids != null
                 && (!ids.dictionary().equals(dictionary) || ids.counts().documents() + documents > Integer.MAX_VALUE))
             settle(Integer.MAX_VALUE, 0);
-        if (ids == null) ids = new Ids(dictionary, column, wanted, new IdCounts(workspace));
+        if (ids == null) {
+            workspace.noteUseOf(dictionary);
+            ids = new Ids(dictionary, column, wanted, new IdCounts(workspace));
+        }
         return ids.counts();
     }
 

@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import io.sluice.error.SluiceException;
 import io.sluice.search.column.Batch;
+import io.sluice.search.column.TermIds;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -19,6 +20,7 @@ public final class Workspace {
     private final long limitBytes;
     private final LongConsumer hold;
     private final IdentityHashMap<Aggregation, Set<Object>> knownKeys = new IdentityHashMap<>(2);
+    private final Set<TermIds> dictionaries = new HashSet<>(2);
     private final Batch batch = new Batch();
     private long usedBytes;
     private long heldBytes;
@@ -41,6 +43,15 @@ public final class Workspace {
 
     public synchronized long usedBytes() {
         return usedBytes;
+    }
+
+    synchronized void noteUseOf(TermIds dictionary) {
+        dictionaries.add(dictionary);
+    }
+
+    /** Whether its buckets may keep the dictionary alive, which it is not charged for. */
+    public synchronized boolean uses(TermIds dictionary) {
+        return dictionaries.contains(dictionary);
     }
 
     /** For the search's own thread. */

@@ -17,6 +17,12 @@ public final class Batch {
     private double[] numbers = {};
     private @Nullable Batch part;
 
+    // Whose values are in the numbers, and how many. Several aggregations often read one field.
+    @Nullable
+    PackedNumbers numbersOf;
+
+    int numberCount;
+
     public boolean isFull() {
         return size >= FULL;
     }
@@ -47,6 +53,11 @@ public final class Batch {
             }
         }
         size = end;
+    }
+
+    /** Call it before reading numbers for other documents than the last. */
+    public void forgetNumbers() {
+        numbersOf = null;
     }
 
     /** A copy to narrow down, which the next call overwrites. */

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** A field of numbers in one segment at one position, where no document has more than one. Immutable. */
@@ -16,15 +17,22 @@ public final class PackedNumbers {
     private final NumberCoding coding;
     private final boolean everyDocHasOne;
     private final AmendedValues amended;
+    private final FavoriteRange favorite;
 
     /** That of the latest amendment that it reflects. */
     final long seqNo;
 
     private PackedNumbers(
-            Packed codes, NumberCoding coding, boolean everyDocHasOne, LiveSegment segment, String field) {
+            Packed codes,
+            NumberCoding coding,
+            boolean everyDocHasOne,
+            FavoriteRange favorite,
+            LiveSegment segment,
+            String field) {
         this.codes = codes;
         this.coding = coding;
         this.everyDocHasOne = everyDocHasOne;
+        this.favorite = favorite;
         this.amended = segment.position().values(field);
         this.seqNo = seqNoOf(segment);
     }
@@ -43,7 +51,8 @@ public final class PackedNumbers {
         int count = 0;
         for (; values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; count++)
             codes.set(values.docID(), coding.code(values.longValue()));
-        return new PackedNumbers(codes, coding, count == segment.maxDoc(), segment, field);
+        return new PackedNumbers(
+                codes, coding, count == segment.maxDoc(), new FavoriteRange(segment.maxDoc()), segment, field);
     }
 
     private static NumericDocValues values(LiveSegment segment, String field) throws IOException {
@@ -56,7 +65,7 @@ public final class PackedNumbers {
         IntStream.Builder differing = IntStream.builder();
         segment.position().values(field).forEachDifference(amended, differing);
         int[] docs = differing.build().toArray();
-        if (docs.length == 0) return new PackedNumbers(codes, coding, everyDocHasOne, segment, field);
+        if (docs.length == 0) return new PackedNumbers(codes, coding, everyDocHasOne, favorite, segment, field);
         Packed changed = codes.copyToChange(docs);
         NumberCoding wider = coding;
         NumericDocValues values = values(segment, field);
@@ -65,15 +74,18 @@ public final class PackedNumbers {
             if (wider == null) return null;
             changed.set(doc, wider.code(values.longValue()));
         }
-        return new PackedNumbers(changed, wider, everyDocHasOne, segment, field);
+        NumberCoding widest = wider;
+        FavoriteRange corrected = favorite.corrected(docs, doc -> widest.docValue(changed.get(doc)));
+        return new PackedNumbers(changed, widest, everyDocHasOne, corrected, segment, field);
     }
 
     long bytes() {
-        return codes.bytes() + (long) Long.BYTES * amended.count();
+        return codes.bytes() + favorite.bytes() + (long) Long.BYTES * amended.count();
     }
 
     /** Puts the batch's values into {@link Batch#numbers}, in no order, and returns how many there are. */
     public int read(Batch batch, MappedField field) {
+        if (equals(batch.numbersOf)) return batch.numberCount;
         long[] found = batch.codes();
         codes.gather(batch.docs, batch.size, found);
         int count = batch.size;
@@ -86,26 +98,35 @@ public final class PackedNumbers {
             }
         }
         coding.decode(found, count, field, batch.numbers());
+        batch.numbersOf = this;
+        batch.numberCount = count;
         return count;
     }
 
     /** The documents whose doc value is in a range, both ends included. */
     public Within within(long least, long most) {
-        long below = coding.codesBelow(least, false);
-        long through = coding.codesBelow(most, true);
-        return new Within(codes, below + 1, Long.compareUnsigned(through, below) > 0 ? through - below : 0);
+        return new Within(least, most);
+    }
+
+    /** A bit for each such document if that is in memory, and else null. */
+    public @Nullable Bits listed(long least, long most) {
+        return favorite.docs(least, most);
     }
 
     /** Some documents, deleted ones included. */
-    public static final class Within {
-        private final Packed codes;
+    public final class Within {
+        private final long least;
+        private final long most;
         private final long first;
         private final long count;
 
-        private Within(Packed codes, long first, long count) {
-            this.codes = codes;
-            this.first = first;
-            this.count = count;
+        private Within(long least, long most) {
+            long below = coding.codesBelow(least, false);
+            long through = coding.codesBelow(most, true);
+            this.least = least;
+            this.most = most;
+            this.first = below + 1;
+            this.count = Long.compareUnsigned(through, below) > 0 ? through - below : 0;
         }
 
         public boolean has(int doc) {
@@ -114,7 +135,9 @@ public final class PackedNumbers {
 
         /** Keeps those of the ascending documents, and returns how many they are. */
         public int keep(int[] docs, int size) {
-            return count == 0 ? 0 : codes.keep(docs, size, first, count - 1);
+            if (count == 0) return 0;
+            favorite.onChecked(least, most, size, this::has);
+            return codes.keep(docs, size, first, count - 1);
         }
     }
 }

@@ -2,11 +2,13 @@ package io.sluice.search.column;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
@@ -48,7 +50,8 @@ public final class SegmentColumns {
     private final long maxColumnBytes;
     private final boolean hasNumbers;
 
-    public SegmentColumns(long maxBytes) {
+    /** @param onDropped hears of a dictionary that no longer counts against the limit, so that nothing else keeps it */
+    public SegmentColumns(long maxBytes, Consumer<TermIds> onDropped) {
         this(
                 Caffeine.newBuilder()
                         .executor(Runnable::run)
@@ -56,6 +59,11 @@ public final class SegmentColumns {
                         .expireAfterAccess(Duration.ofMinutes(2))
                         .maximumWeight(maxBytes)
                         .weigher((Record _, Entry entry) -> (int) (BYTES_PER_ENTRY + entry.bytes()))
+                        .removalListener((@Nullable Record _, @Nullable Entry entry, RemovalCause cause) -> {
+                            if (cause != RemovalCause.REPLACED
+                                    && entry != null
+                                    && entry.values() instanceof TermIds dictionary) onDropped.accept(dictionary);
+                        })
                         .build(),
                 Math.min(maxBytes / LEAST_COLUMNS, 1 << 30),
                 true);

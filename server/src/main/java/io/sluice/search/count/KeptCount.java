@@ -12,7 +12,7 @@ final class KeptCount {
 
     final Bucket bucket;
     final Map<IndexReader.CacheKey, Mark> marks;
-    private final Workspace workspace;
+    final Workspace workspace;
     private final long questionBytes;
 
     /** A correction failed halfway. */

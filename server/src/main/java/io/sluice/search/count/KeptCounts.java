@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.sluice.index.reader.ChangeLog;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.search.column.TermIds;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What searches have counted in large segments, and what has changed in those since. Any thread may call it. */
 public final class KeptCounts {
-    private static final int LOGS_SHARE = 4;
+    private static final int LOGS_SHARE = 5;
 
     /** A log then holds more changes than are worth correcting for in all but the broadest searches. */
     private static final int DOCS_PER_LOG_BYTE = 2;
@@ -23,8 +24,8 @@ public final class KeptCounts {
     private static final int LEAST_LOG_BYTES = 16 << 10;
     private static final int MOST_LOG_BYTES = 4 << 20;
 
-    /** A parsed request takes about this many times its text. */
-    private static final int MEMORY_PER_CHAR = 26;
+    /** Parsed aggregations take about this many times its text. */
+    private static final int MEMORY_PER_CHAR = 16;
 
     /**
      * All that decides the counts, but for the documents.
@@ -51,7 +52,6 @@ public final class KeptCounts {
     private final Cache<LogKey, ChangeLog> logs;
 
     final LongAdder corrected = new LongAdder();
-    final LongAdder counted = new LongAdder();
 
     public KeptCounts(long maxBytes) {
         this.counts = Caffeine.newBuilder()
@@ -76,11 +76,6 @@ public final class KeptCounts {
         return corrected.sum();
     }
 
-    /** And how many times one that could have been was counted afresh. */
-    public long counted() {
-        return counted.sum();
-    }
-
     @Nullable
     KeptCount get(Key key) {
         return counts.getIfPresent(key);
@@ -93,6 +88,10 @@ public final class KeptCounts {
 
     void drop(Key key, KeptCount count) {
         counts.asMap().remove(key, count);
+    }
+
+    public void dropUsersOf(TermIds dictionary) {
+        counts.asMap().values().removeIf(count -> count.workspace.uses(dictionary));
     }
 
     ChangeLog logOf(LiveSegment segment) {

@@ -27,6 +27,9 @@ final class Tier {
     /** A chore is short, so that a helper is soon free again. */
     private static final int DOCS_PER_CHORE = 1 << 21;
 
+    /** A smaller part of a shard would take as much of the cache as the largest, and save next to nothing. */
+    private static final int MAX_SHARD_PER_TIER = 64;
+
     // Work is measured in matches counted.
     private static final int DOCS_SCANNED_PER_MATCH = 128;
     private static final int MATCHES_PER_CORRECTED_DOC = 64;
@@ -104,9 +107,13 @@ final class Tier {
     }
 
     private long work(Bucket counted) {
+        return counted.count() + docs(segments) / DOCS_SCANNED_PER_MATCH;
+    }
+
+    private static long docs(List<LeafReaderContext> some) {
         long docs = 0;
-        for (LeafReaderContext segment : segments) docs += segment.reader().maxDoc();
-        return counted.count() + docs / DOCS_SCANNED_PER_MATCH;
+        for (LeafReaderContext segment : some) docs += segment.reader().maxDoc();
+        return docs;
     }
 
     private Map<IndexReader.CacheKey, Mark> marks() {
@@ -146,8 +153,9 @@ final class Tier {
         for (Bucket part : partial) whole.add(part, 1);
         root.add(whole, 1);
         long worthwhile = (long) Thresholds.size(MATCHES_PER_CORRECTED_SEGMENT, 0) * segments.size();
-        if (work(whole) < worthwhile || !segments.stream().allMatch(shard::lasts)) return;
-        kept.counted.increment();
+        if (work(whole) < worthwhile
+                || docs(segments) * MAX_SHARD_PER_TIER < docs(shard.segments())
+                || !segments.stream().allMatch(shard::lasts)) return;
         Workspace own = workspace.forKeeping();
         Bucket copy = aggregations.newBucket(own);
         copy.add(whole, 1);

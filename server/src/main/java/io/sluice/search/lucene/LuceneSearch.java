@@ -64,8 +64,8 @@ public final class LuceneSearch {
         this.finalists = new KeptFinalists(memory.finalists());
         this.plans = new Plans(memory.plans());
         this.terms = new SegmentTerms(memory.facetTerms());
-        this.columns = new SegmentColumns(memory.columns());
         this.kept = new KeptCounts(memory.keptCounts());
+        this.columns = new SegmentColumns(memory.columns(), kept::dropUsersOf);
         this.filters = new FilterCache(memory.filters(), MIN_DOCS_TO_CACHE);
     }
 

@@ -25,11 +25,11 @@ public record MemoryShares(long heapBytes) {
     }
 
     long columns() {
-        return heapBytes / 128 * 11;
+        return heapBytes / 128 * 10;
     }
 
     long keptCounts() {
-        return heapBytes / 64;
+        return heapBytes / 128 * 3;
     }
 
     long filters() {

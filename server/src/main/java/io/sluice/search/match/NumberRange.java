@@ -9,6 +9,7 @@ import org.apache.lucene.index.PointValues;
 import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.PointRangeQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** A filter that can be checked against one of the {@link SegmentColumns}. Both ends are included. */
@@ -28,6 +29,13 @@ public record NumberRange(String field, long least, long most) {
             throws IOException {
         PackedNumbers column = columns.numbers(segment, field, wanted);
         return column == null ? null : column.within(least, most);
+    }
+
+    /** A bit for each document in it, if that is in memory. */
+    @Nullable
+    Bits listed(LeafReader segment, SegmentColumns columns) throws IOException {
+        PackedNumbers column = columns.numbers(segment, field, 0);
+        return column == null ? null : column.listed(least, most);
     }
 
     /** Whether the segment's bounds alone show that all its documents match. */

@@ -11,7 +11,6 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Goes once through the live matches in a part of one segment. Terms are combined as bits, in a window that fits the processor's
@@ -25,7 +24,7 @@ public final class Scan {
 
     private final Matcher listed;
     private final List<Matcher> checked = new ArrayList<>();
-    private final @Nullable Bits live;
+    private final List<Bits> masks = new ArrayList<>();
     private final FixedBitSet window;
     private final Runnable pulse;
     private final int end;
@@ -43,7 +42,9 @@ public final class Scan {
                 required.add(member.open(segment));
                 candidates = Math.min(candidates, required.getLast().cost());
             } else if (!range.range().covers(segment.reader())) {
-                checked.add(member.open(segment));
+                Bits mask = range.range().listed(segment.reader(), range.columns());
+                if (mask != null) masks.add(mask);
+                else checked.add(member.open(segment));
             }
         }
         for (Matcher range : List.copyOf(checked)) {
@@ -60,7 +61,8 @@ public final class Scan {
         this.listed = required.size() + excluded.size() == 1
                 ? required.getFirst()
                 : new AllMatcher(required, excluded, maxDoc);
-        this.live = segment.reader().getLiveDocs();
+        Bits live = segment.reader().getLiveDocs();
+        if (live != null) masks.add(live);
         this.window = new FixedBitSet(Math.min(to - from, Thresholds.size(WINDOW_DOCS, Long.SIZE)));
         this.pulse = pulse;
         this.next = from;
@@ -105,7 +107,7 @@ public final class Scan {
         window.clear();
         // Windows begin at whole words, which makes masking them quicker.
         next = Math.max(to, listed.addTo(window, from, to) & -Long.SIZE);
-        if (live != null) live.applyMask(window, from);
+        for (Bits mask : masks) mask.applyMask(window, from);
         return from;
     }
 }
