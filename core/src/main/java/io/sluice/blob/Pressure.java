@@ -7,7 +7,9 @@ package io.sluice.blob;
 final class Pressure {
     private static final long RAISE_EVERY_MILLIS = 250;
     private static final long EASE_EVERY_MILLIS = 1_000;
-    private static final int LEVELS_BEFORE_LOG = 3;
+    private static final long LOG_EASES_EVERY_MILLIS = 3_000;
+    private static final int LEVELS_BEFORE_LOG = 2;
+    private static final int MAX_LOG_LEVEL = 9;
     private static final int MAX_LEVEL = 15;
 
     private static final double FIRST_GAP_MILLIS = 250;
@@ -16,12 +18,14 @@ final class Pressure {
 
     private double gapMillis;
     private int level;
+    private double logLevel;
     private long changedAt = -RAISE_EVERY_MILLIS;
 
     void onThrottled(long now) {
         // One burst refuses many requests at once, and counts once.
         if (level(now) > 0 && now - changedAt < RAISE_EVERY_MILLIS) return;
         gapMillis = Math.clamp(2.0 * largeMergeGapMillis(now), FIRST_GAP_MILLIS, MAX_GAP_MILLIS);
+        logLevel = Math.min(MAX_LOG_LEVEL, logLevel(now) + 1);
         level = Math.min(MAX_LEVEL, level(now) + 1);
         changedAt = now;
     }
@@ -43,7 +47,12 @@ final class Pressure {
         return (long) (gapMillis * Math.pow(0.5, (double) (now - changedAt) / GAP_HALF_LIFE_MILLIS));
     }
 
+    /** It recovers slowly, since the log is most of the load, and each time that it finds the cap again a takeover may be refused. */
     double logStretch(long now) {
-        return Math.pow(1.2, Math.max(0, level(now) - LEVELS_BEFORE_LOG));
+        return Math.pow(1.4, Math.max(0, logLevel(now) - LEVELS_BEFORE_LOG));
+    }
+
+    private double logLevel(long now) {
+        return Math.max(0, logLevel - (double) (now - changedAt) / LOG_EASES_EVERY_MILLIS);
     }
 }

@@ -24,6 +24,14 @@ public final class RequestBudget {
 
     private static final long LONGEST_QUIET_MILLIS = 10_000;
 
+    private static final long RETRY_MILLIS = 80;
+
+    /** With no limit, a proof waits behind the reads of every checkpoint that its copy has missed. */
+    private static final long LONGEST_RETRY_MILLIS = 600;
+
+    /** A replica's share is small, and its proofs must still get through. */
+    private static final double LEAST_RETRIES_PER_SECOND = 6;
+
     /** The oldest job goes first, so that several large transfers end one after another and not all at the end. */
     private record Waiter(long job, long arrival, Signal turn) {
         static final Comparator<Waiter> ORDER =
@@ -41,6 +49,7 @@ public final class RequestBudget {
     private long grantedAt;
     private long largeMergeGrantedAt;
     private long quietUntil;
+    private long lastRetryAt;
     private long arrivals;
 
     RequestBudget(Fibers fibers) {
@@ -69,6 +78,22 @@ public final class RequestBudget {
         pressure.onThrottled(fibers.millis());
         tokens = 0;
         quietUntil = fibers.millis() + QUIET_MILLIS * Math.min(2, pressure.level(fibers.millis()));
+    }
+
+    /**
+     * How long a request that got a 503 must wait. All of a node's take turns, at the pace of its share, so that many which were
+     * refused together do not come back together.
+     */
+    long retryTurnMillis() {
+        long now = fibers.millis();
+        long gap = Math.round(1_000 / Math.max(LEAST_RETRIES_PER_SECOND, sharePerSecond));
+        long turn = Math.min(lastRetryAt + gap, now + upTo(LONGEST_RETRY_MILLIS));
+        lastRetryAt = Math.max(turn, now + upTo(RETRY_MILLIS));
+        return lastRetryAt - now;
+    }
+
+    private long upTo(long millis) {
+        return fibers.random().nextLong(millis / 2, millis);
     }
 
     /**

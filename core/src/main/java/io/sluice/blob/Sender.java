@@ -66,10 +66,10 @@ record Sender(
                 }
                 if (failure.kind() == BlobException.Kind.THROTTLED) {
                     trouble.clear();
-                    pause = Math.max(pause, 4 * FIRST_PAUSE_MILLIS);
-                } else {
-                    onFailure(trouble, failure);
+                    pause(budget.retryTurnMillis());
+                    continue;
                 }
+                onFailure(trouble, failure);
                 fibers.sleep(fibers.random().nextLong(pause / 2, pause));
                 pause = Math.min(MAX_PAUSE_MILLIS, pause * 2);
             }

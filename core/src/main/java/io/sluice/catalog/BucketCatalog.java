@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
@@ -40,6 +41,7 @@ public final class BucketCatalog {
     private final Signal readAsked;
     private volatile Catalog current;
     private volatile Moment provenAt;
+    private volatile @Nullable Moment readingSince;
     /** The newest object that this node has read or written. Another node may have told it of a newer catalog. */
     private Stored<CatalogObject> lastSeen;
 
@@ -68,6 +70,11 @@ public final class BucketCatalog {
         return provenAt::ageMillis;
     }
 
+    long unansweredMillis() {
+        Moment since = readingSince;
+        return since == null ? 0 : since.ageMillis();
+    }
+
     /** The bucket's format version. The next {@link #update} raises it to this release's. For fibers only. */
     public int format() {
         return lastSeen.value().format();
@@ -83,6 +90,7 @@ public final class BucketCatalog {
             readAsked.await(READ_EVERY_MILLIS);
             CompletableFuture<Catalog> read = nextRead;
             nextRead = new CompletableFuture<>();
+            readingSince = Moment.now(fibers);
             try {
                 read(bucket.requests(Priority.URGENT, () -> true));
                 read.complete(current);
@@ -90,6 +98,7 @@ public final class BucketCatalog {
                 LOG.error("cannot read the catalog: {}", e.getMessage());
                 read.completeExceptionally(e);
             }
+            readingSince = null;
             fibers.sleep(MIN_READ_GAP_MILLIS);
         }
     }

@@ -18,6 +18,11 @@ public interface CatalogService {
     /** How long ago {@link #current} was known to be the latest. */
     Freshness freshness();
 
+    /** For how long the store has left a read of the catalog unanswered. No other read starts before that one ends. */
+    default long unansweredMillis() {
+        return 0;
+    }
+
     /** Until a node has joined it is told of no change, so it must read the catalog for each request. */
     default boolean hearsOfChanges() {
         return true;

@@ -78,6 +78,11 @@ public final class SharedCatalog implements CatalogService {
     }
 
     @Override
+    public long unansweredMillis() {
+        return stored.unansweredMillis();
+    }
+
+    @Override
     public boolean hearsOfChanges() {
         return caughtUp == joins.get();
     }

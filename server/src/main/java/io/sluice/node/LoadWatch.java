@@ -25,6 +25,7 @@ final class LoadWatch {
     private final Replication replication;
     private final Warmth warmth;
     private final LoadMeter meter;
+    private boolean writes;
     private long settledAtMillis = Long.MIN_VALUE;
 
     LoadWatch(Clock clock, ClusterNode cluster, Replication replication, Warmth warmth, LoadMeter meter) {
@@ -36,8 +37,10 @@ final class LoadWatch {
     }
 
     NodeLoad given(List<CopyStatus> copies, List<PrimaryStatus> primaries) {
-        if (cluster.isCampaigning() || primaries.stream().anyMatch(it -> it.state() == PrimaryState.TAKING_OVER))
-            settledAtMillis = clock.millis() + SETTLING_IN_MILLIS;
+        boolean takingOver = primaries.stream().anyMatch(it -> it.state() == PrimaryState.TAKING_OVER);
+        if (!takingOver) writes = !primaries.isEmpty();
+        // A writer is already spared searches, and may be given a new index's shards at any time.
+        if (cluster.isCampaigning() || (takingOver && !writes)) settledAtMillis = clock.millis() + SETTLING_IN_MILLIS;
         if (clock.millis() < settledAtMillis) meter.setDuty(Duty.TAKING_OFFICE);
         else meter.setDuty(primaries.isEmpty() ? Duty.NONE : Duty.WRITING);
         Map<ShardId, Long> seqNos = new HashMap<>();

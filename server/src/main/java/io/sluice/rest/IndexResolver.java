@@ -1,5 +1,7 @@
 package io.sluice.rest;
 
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.Failures;
@@ -50,6 +52,8 @@ public final class IndexResolver {
     }
 
     private <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, long maxAgeMillis) {
+        if (catalogs.freshness().ageMillis() > maxAgeMillis && catalogs.unansweredMillis() >= REFRESH_TIMEOUT_MILLIS)
+            return CompletableFuture.failedFuture(unreadable("it does not answer"));
         boolean mayMissChanges = maxAgeMillis > CatalogService.MAX_AGE_MILLIS;
         if ((mayMissChanges || catalogs.hearsOfChanges())
                 && catalogs.freshness().ageMillis() <= maxAgeMillis) {
@@ -71,15 +75,19 @@ public final class IndexResolver {
     public CompletableFuture<Catalog> latest() {
         // The read is shared, so the timeout goes on a copy.
         return catalogs.refresh()
-                .copy()
+.copy()
                 .orTimeout(REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
-                    throw new SluiceException(
-                            503,
-                            "cluster_block_exception",
-                            "this node cannot read the catalog of indices from the blob store, and nothing was done: "
-                                    + Failures.unwrap(failure));
+                    Throwable cause = Failures.unwrap(failure);
+                    throw unreadable(cause instanceof TimeoutException ? "it does not answer" : cause.getMessage());
                 });
+    }
+
+    private static SluiceException unreadable(@Nullable String why) {
+        return new SluiceException(
+                503,
+                "cluster_block_exception",
+                "this node cannot read the catalog of indices from the blob store, and nothing was done: " + why);
     }
 
     private static IndexTarget single(Catalog catalog, String name) {

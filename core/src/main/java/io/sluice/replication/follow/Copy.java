@@ -41,6 +41,7 @@ public final class Copy {
     private final SliceFetcher sliceFetcher;
     private final Source source = new Source();
     private final Proofs proofs = new Proofs();
+    private final Lag lag = new Lag();
     private final Changes changes;
     private volatile @Nullable CheckpointLoader loader;
     private volatile boolean open = true;
@@ -48,7 +49,6 @@ public final class Copy {
     private @Nullable Manifest publishedHere;
     private @Nullable Manifest applied;
     private Head.@Nullable Entry followedEntry;
-    private long behindSince;
     private boolean promoting;
     private int failures;
     private @Nullable String failure;
@@ -126,7 +126,7 @@ public final class Copy {
     /** Learns of a published checkpoint. */
     void aimAt(Pointer checkpoint) {
         if (checkpoint.id().isAfter(latestId())) {
-            if (!behind()) behindSince = node.now();
+            lag.onHeard(checkpoint.id(), node.now());
             latest = checkpoint;
         }
         changes.announce();
@@ -189,7 +189,7 @@ public final class Copy {
                 appliedId(),
                 latestId(),
                 proofs.serving(),
-                behind() ? node.now() - behindSince : 0,
+                lag.millis(node.now()),
                 proven == null ? NodeStatus.CopyStatus.NO_PROOF : Math.max(0, proven.ageMillis()),
                 applied == null ? 0 : applied.sizeBytes(),
                 current == null ? 0 : current.bytesBehind(),
@@ -248,7 +248,6 @@ public final class Copy {
     }
 
     private void apply(CheckpointLoader current, Pointer aim) {
-        long startedAt = node.now();
         Manifest manifest = publishedHere;
         if (manifest == null || !manifest.id().equals(aim.id())) {
             if (!current.hasSlice(aim)) sliceFetcher.fetch(List.of(new SliceFetcher.Want(this, aim)));
@@ -257,7 +256,7 @@ public final class Copy {
         current.load(manifest, promoting || proofs.serving(), () -> open);
         boolean wasServing = proofs.serving();
         applied = manifest;
-        behindSince = startedAt;
+        lag.onApplied(manifest.id());
         failures = 0;
         proofs.onApplied(manifest.id());
         changes.announce();

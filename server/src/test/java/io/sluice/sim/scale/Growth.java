@@ -70,6 +70,11 @@ final class Growth {
         });
     }
 
+    Step killWriter(int seconds) {
+        cluster.killPrimaryOf(shards.getFirst());
+        return run(seconds);
+    }
+
     Step loseZone(int seconds) {
         cluster.cutPower(zone -> zone == LOST_ZONE);
         return run(seconds);

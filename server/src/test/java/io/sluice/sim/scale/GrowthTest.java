@@ -46,6 +46,19 @@ final class GrowthTest {
     }
 
     @Test
+    void aFailoverUnderACapBelowTheSteadyNeedIsNotDrownedInRetries() {
+        Growth growth = started(SMALL);
+        double cap = 45;
+        growth.setCap(cap);
+        growth.run(15);
+        assertThat(growth.run(40).requests()).isLessThan(1.2 * cap);
+        Step failover = growth.killWriter(15);
+        assertThat(failover.requests()).isLessThan(1.6 * cap);
+        assertThat(failover.writeGapMillis()).isBetween(500L, 6_000L);
+        assertThat(failover.refusals()).isZero();
+    }
+
+    @Test
     void aZoneThatReturnsAndAFullRestartMoveNoCopy() {
         Growth growth = started(SMALL);
         List<Set<String>> before = growth.placement();

@@ -77,6 +77,13 @@ final class SizedCluster {
         }
     }
 
+    /** Its connections close, so the controller knows at once. */
+    void killPrimaryOf(ShardId shard) {
+        String name = planner.layout().shards().get(shard).primary();
+        running.remove(name).fibers.kill();
+        planner.onGone(name, world.now());
+    }
+
     /** Stops every process, and with them all memory of the layout. */
     void stopAll() {
         cutPower(_ -> true);
