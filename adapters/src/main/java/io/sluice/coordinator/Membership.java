@@ -1,5 +1,7 @@
 package io.sluice.coordinator;
 
+import java.util.function.BooleanSupplier;
+import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.Election;
 import io.sluice.cluster.Registration;
 import io.sluice.error.Failures;
@@ -27,7 +29,7 @@ public final class Membership implements Election, AutoCloseable {
     private static final long CHECK_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long FIRST_CONTACT_NANOS = TimeUnit.SECONDS.toNanos(3);
     /** Long enough for the session of a holder that died to expire. */
-    private static final long NAME_WAIT_NANOS = Session.TIMEOUT.plusSeconds(2).toNanos();
+    private static final long NAME_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(FailureTimers.STANDARD.dropped());
     /** Hundreds of busy nodes take several seconds to register again, each with a handshake. */
     private static final long REFILL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -35,6 +37,7 @@ public final class Membership implements Election, AutoCloseable {
     private final @Nullable Security security;
     private final String cluster;
     private final Registration self;
+    private final BooleanSupplier followsAnother;
     private final Runnable onChange;
     private final Thread thread =
             Thread.ofPlatform().name("membership").daemon().unstarted(this::run);
@@ -53,15 +56,21 @@ public final class Membership implements Election, AutoCloseable {
     private boolean rivalReported;
     private boolean mixUpReported;
     private long checkedAtNanos;
+    private long disconnectedAtNanos;
 
-    /** The listener runs when {@link #leads} or {@link #registered} may have changed, and must not block. */
+    /**
+     * The listener runs when {@link #leads} or {@link #registered} may have changed, and must not block.
+     *
+     * @param followsAnother whether another node is at work as the controller
+     */
     public Membership(
-            String connectString, @Nullable Security security, String cluster, Registration self, Runnable onChange) {
+            String connectString, @Nullable Security security, String cluster, Registration self, BooleanSupplier followsAnother, Runnable onChange) {
         for (String address : connectString.split(",", -1)) HostAndPort.parse(address);
         this.connectString = connectString;
         this.security = security;
         this.cluster = cluster;
         this.self = self;
+        this.followsAnother = followsAnother;
         this.onChange = onChange;
     }
 
@@ -138,6 +147,7 @@ public final class Membership implements Election, AutoCloseable {
                 LOG.warn("lost the session with the coordinator; opening another");
                 current.close();
                 current = open();
+                disconnectedAtNanos = System.nanoTime();
                 session = current;
             }
             if (rival == null && System.nanoTime() - startedAtNanos > FIRST_CONTACT_NANOS && started.complete(null)) {
@@ -153,11 +163,12 @@ public final class Membership implements Election, AutoCloseable {
         if (current.isLost()) return false;
         if (!current.isConnected()) {
             rival = null;
+            disconnectedAtNanos = System.nanoTime();
             return true;
         }
         try {
             if (!current.hasJoined()) {
-                join(current);
+                if (!letsControllerGoFirst()) join(current);
             } else if (yielding) {
                 current.requeue();
                 settle();
@@ -172,6 +183,16 @@ public final class Membership implements Election, AutoCloseable {
             LOG.info("a call to the coordinator failed: {}", e.toString());
         }
         return true;
+    }
+
+    /**
+     * After an outage the first to register is elected. The present controller has its connections and its plan, and any other
+     * would need seconds to get them.
+     */
+    private boolean letsControllerGoFirst() {
+        return everJoined
+                && System.nanoTime() - disconnectedAtNanos < Session.TIMEOUT.toNanos()
+                && followsAnother.getAsBoolean();
     }
 
     private void join(Session current) throws Exception {

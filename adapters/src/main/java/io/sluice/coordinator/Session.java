@@ -1,5 +1,6 @@
 package io.sluice.coordinator;
 
+import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.Registration;
 import io.sluice.security.Security;
 import java.time.Duration;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * another. Only that class's thread may call what blocks.
  */
 final class Session implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofSeconds(4);
+    static final Duration TIMEOUT = Duration.ofMillis(FailureTimers.STANDARD.session());
 
     static final String NODES = "/sluice/nodes";
     private static final String ELECTION = "/sluice/election";

@@ -4,6 +4,8 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.cluster.Registration;
 import io.sluice.launch.PortBlock;
 import io.sluice.security.Security;
@@ -29,6 +31,7 @@ class MembershipTest {
     Path directory;
 
     private final List<AutoCloseable> open = new ArrayList<>();
+    private final Set<String> following = ConcurrentHashMap.newKeySet();
     private PortBlock ports;
     private Security security;
 
@@ -78,6 +81,21 @@ class MembershipTest {
     }
 
     @Test
+    void aWorkingControllerIsElectedAgainAfterAnOutage() throws Exception {
+        AutoCloseable first = coordinator(0, List.of());
+        Membership controller = node("controller", 1, 1);
+        for (int i = 0; i < 7; i++) {
+            node("n" + i, 2 + i, 1);
+            following.add("n" + i);
+        }
+        eventually(() -> assertThat(controller.registered()).hasSize(8));
+        first.close();
+        eventually(() -> assertThat(controller.leads()).isFalse());
+        coordinator(0, List.of());
+        eventually(() -> assertThat(controller.registered()).hasSize(8));
+    }
+
+    @Test
     void aSecuredEnsembleAdmitsOnlyItsOwnNodes() throws Exception {
         security = SecurityFiles.generate(directory.resolve("security"), List.of("localhost"));
         List<String> members = IntStream.of(4, 6, 8)
@@ -120,7 +138,7 @@ class MembershipTest {
 
     private Membership node(String name, int port, long incarnation) {
         var self = new Registration(name, "", "", "127.0.0.1:" + port, incarnation);
-        Membership membership = new Membership("127.0.0.1:" + ports.first(), security, "cluster", self, () -> {});
+        Membership membership = new Membership("127.0.0.1:" + ports.first(), security, "cluster", self, () -> following.contains(name), () -> {});
         open.add(membership);
         membership.start();
         return membership;

@@ -27,6 +27,11 @@ final class RecordCommand implements Callable<Integer> {
     @Option(names = "--out", required = true, description = "The file to write.")
     private Path out;
 
+    @Option(
+            names = "--still-catalog",
+            description = "Create, change and delete no index meanwhile, so that timings beside it are of a steady cluster.")
+    private boolean stillCatalog;
+
     @Mixin
     private SecurityOption security;
 
@@ -38,6 +43,7 @@ final class RecordCommand implements Callable<Integer> {
         try (HistoryFile history = new HistoryFile(out)) {
             Load clients = new Load(UUID.randomUUID().toString().substring(0, 8), history, nodes, load.shards);
             System.out.println("recording");
+            if (stillCatalog) clients.leaveCatalogAlone();
             clients.run(load.seed, load.rate, load.duration);
             clients.audit();
         }

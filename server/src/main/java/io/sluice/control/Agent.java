@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import io.sluice.transport.FailureTimers;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
@@ -29,8 +30,8 @@ import org.slf4j.LoggerFactory;
 final class Agent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
     private static final Duration NUDGE_TIMEOUT = Duration.ofSeconds(1);
-    private static final long TICK_MILLIS = 50;
-    private static final long CONTROLLER_WAIT_MILLIS = 3_000;
+    private static final long TICK_MILLIS = FailureTimers.STANDARD.tick();
+    private static final long CONTROLLER_WAIT_MILLIS = FailureTimers.STANDARD.silence();
     /** For the other nodes to learn that this one has left, and for the searches that they have sent to finish. */
     private static final long FAREWELL_MILLIS = 300;
 

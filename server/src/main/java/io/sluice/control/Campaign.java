@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.Stamp;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
  */
 final class Campaign {
     /** How long it waits for nodes that do not answer, once one has answered that has a layout. */
-    private static final long GATHER_MILLIS = 700;
+    private static final long GATHER_MILLIS = FailureTimers.STANDARD.gather();
 
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
 

@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import io.sluice.transport.FailureTimers;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -8,7 +9,7 @@ import java.util.function.LongSupplier;
  * it could not have heard anyone. Such a gap counts as a short one.
  */
 final class ControllerClock {
-    private static final long LONGEST_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long LONGEST_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(FailureTimers.STANDARD.stall());
 
     private final LongSupplier nanoTime;
     private long readAtNanos;

@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import io.sluice.transport.FailureTimers;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
@@ -20,12 +21,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class ControllerWatch {
     /** How late a probe must be. */
-    private static final long MISSED_AFTER_MILLIS = 300;
+    private static final long MISSED_AFTER_MILLIS = FailureTimers.STANDARD.stall();
     /** Shorter, since the others were probed a little later or earlier. */
-    private static final long WITNESS_MISSES_AFTER_MILLIS = 100;
+    private static final long WITNESS_MISSES_AFTER_MILLIS = FailureTimers.STANDARD.probeSlack();
 
-    private static final long ASK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final Duration TIMEOUT = Duration.ofMillis(400);
+    private static final long ASK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(FailureTimers.STANDARD.longestProbeGap());
+    private static final Duration TIMEOUT = Duration.ofMillis(2 * FailureTimers.STANDARD.probeEvery());
     private static final int WATCHERS = 8;
 
     private final Transport transport;

@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import io.sluice.transport.FailureTimers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * silent ones more time.
  */
 final class FailureDetector {
-    static final long SILENCE_MILLIS = 3_000;
+    private static final long SILENCE_MILLIS = FailureTimers.STANDARD.silence();
 
     /** Witnesses against a silent node must have been asked within this much of the end of its time. */
-    private static final long WITNESS_WINDOW_MILLIS = 600;
+    private static final long WITNESS_WINDOW_MILLIS = FailureTimers.STANDARD.witnessWindow();
 
-    private static final long CUT_OFF_MILLIS = 6_000;
+    private static final long CUT_OFF_MILLIS = FailureTimers.STANDARD.dropped();
 
     /** One or two nodes that answer late are slow themselves. This many point at the controller. */
     private static final int LATE_NODES = 3;

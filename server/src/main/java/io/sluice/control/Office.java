@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import io.sluice.transport.FailureTimers;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Office implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Office.class);
-    private static final long TICK_MILLIS = 50;
+    private static final long TICK_MILLIS = FailureTimers.STANDARD.tick();
     /** If the election comes back sooner than this, nobody else wanted it. */
     private static final long GIVE_WAY_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** Long enough to hear from the coordinator that the election has moved on. */
@@ -65,7 +66,7 @@ final class Office implements AutoCloseable {
         this.catalog = catalog;
         this.agent = agent;
         this.membership = new Membership(
-                settings.coordinators(), settings.security(), catalog.current().clusterUuid(), self, this::tickSoon);
+                settings.coordinators(), settings.security(), catalog.current().clusterUuid(), self, this::followsAnother, this::tickSoon);
         this.watch = new ControllerWatch(transport, agent, membership::evictDeadLeaders);
     }
 
@@ -107,6 +108,10 @@ final class Office implements AutoCloseable {
         thread.shutdownNow();
         held = false;
         membership.close();
+    }
+
+    private boolean followsAnother() {
+        return !held && agent.unprobedMillis() < FailureTimers.STANDARD.witnessWindow() + FailureTimers.STANDARD.stall();
     }
 
     private void tickSoon() {

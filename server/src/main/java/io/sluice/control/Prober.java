@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.Stamp;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * only for the nodes that must act on it and a few more. It reaches the others with their next probe.
  */
 final class Prober {
-    private static final long PROBE_EVERY_MILLIS = 200;
-    private static final long LONGEST_GAP_MILLIS = 500;
+    private static final long PROBE_EVERY_MILLIS = FailureTimers.STANDARD.probeEvery();
+    private static final long LONGEST_GAP_MILLIS = FailureTimers.STANDARD.longestProbeGap();
     private static final long GAP_MILLIS_PER_NODE = 2;
     /** So many nodes can be probed at no real cost, which covers all of a small cluster. */
     private static final int A_FEW = 16;
@@ -30,7 +31,7 @@ final class Prober {
     /** A first probe needs a handshake. Starting hundreds at once would get no answer from any for seconds. */
     private static final int GREETINGS_AT_ONCE = 32;
 
-    private static final Duration TIMEOUT = Duration.ofMillis(FailureDetector.SILENCE_MILLIS);
+    private static final Duration TIMEOUT = Duration.ofMillis(FailureTimers.STANDARD.silence());
 
     interface Listener {
         void onReport(Report report, @Nullable Report previous);

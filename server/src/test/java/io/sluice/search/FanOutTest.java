@@ -167,6 +167,15 @@ class FanOutTest {
     }
 
     @Test
+    void deepInAStoreOutageASearchIsRefusedAtOnceAndInPlainWords() {
+        client.catalog.ageMillis = 40_000;
+        client.catalog.unansweredMillis = 30_000;
+        CompletableFuture<RestResponse> refused = client.send("search", "", "");
+        assertThat(refused).isDone();
+        assertFails(RigNode.leave(refused), 503, "blob store", "it does not answer");
+    }
+
+    @Test
     void aNodeWithAnOlderMappingReadsTheNewOneFirst() {
         rig.node("p").catalog.holdBack();
         rig.catalog.replaceMappings(

@@ -17,6 +17,7 @@ public final class LaggingCatalog implements CatalogService {
     private final CatalogService latest;
     private volatile Catalog heldBack;
     public volatile long ageMillis;
+    public volatile long unansweredMillis;
 
     public LaggingCatalog(CatalogService latest) {
         this.latest = latest;
@@ -38,7 +39,13 @@ public final class LaggingCatalog implements CatalogService {
     }
 
     @Override
+    public long unansweredMillis() {
+        return unansweredMillis;
+    }
+
+    @Override
     public CompletableFuture<Catalog> refresh() {
+        if (unansweredMillis > 0) return new CompletableFuture<>();
         heldBack = null;
         return ageMillis > 0 ? CompletableFuture.failedFuture(new IOException("the store is down")) : latest.refresh();
     }

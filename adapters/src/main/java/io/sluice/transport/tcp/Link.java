@@ -1,5 +1,6 @@
 package io.sluice.transport.tcp;
 
+import io.sluice.transport.FailureTimers;
 import io.netty.channel.EventLoop;
 import io.sluice.error.SluiceException;
 import io.sluice.transport.AddressBook;
@@ -31,7 +32,7 @@ final class Link {
     private static final int RETIRE_TICKS = 6;
     private static final int RETIRED_GRACE_TICKS = 8;
     private static final int IDLE_TICKS = 240;
-    private static final long UNREACHABLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long UNREACHABLE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(FailureTimers.STANDARD.silence());
 
     private record Waiting(String action, byte[] request, CompletableFuture<byte[]> reply) {}
 

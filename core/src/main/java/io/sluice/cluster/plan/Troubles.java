@@ -1,5 +1,6 @@
 package io.sluice.cluster.plan;
 
+import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,9 +17,9 @@ import java.util.Set;
  * other nodes cannot reach them.
  */
 final class Troubles {
-    private static final long STORE_CUT_MILLIS = 3_000;
+    private static final long STORE_CUT_MILLIS = FailureTimers.STANDARD.silence();
     private static final long STORE_SLOW_MILLIS = 500;
-    private static final long STORE_DOUBT_MILLIS = 1_500;
+    private static final long STORE_DOUBT_MILLIS = STORE_CUT_MILLIS / 2;
     /** After an outage, nodes get back to the store at different moments. The first do not yet count against the last. */
     private static final long STORE_RECOVERY_MILLIS = 2_000;
 
@@ -28,7 +29,7 @@ final class Troubles {
     /** Long, because nobody calls a node that has lost its primaries, so the complaints stop while the fault lasts. */
     private static final long PEER_PENALTY_MILLIS = 30_000;
     /** Complaints about a node outlive its return by this much. */
-    private static final long COMPLAINT_LAG_MILLIS = 3_000;
+    private static final long COMPLAINT_LAG_MILLIS = FailureTimers.STANDARD.complaintLag();
 
     private final Set<NodeState> cutFromStore = new LinkedHashSet<>();
     private final Map<NodeState, Long> storeDoubtedAtMillis = new HashMap<>();

@@ -41,6 +41,7 @@ public final class Load {
     private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private volatile String stuckStory = "";
+    private boolean changesCatalog = true;
 
     /** Creates and fills the indices. The name must be unique among the recorders of a run. */
     public Load(String name, HistoryFile history, List<Http> nodes, int shards) {
@@ -66,13 +67,17 @@ public final class Load {
                 "false");
     }
 
+    public void leaveCatalogAlone() {
+        changesCatalog = false;
+    }
+
     /** Sends on a schedule and does not wait for answers, so that a stuck node does not take the load off the others. */
     public void run(long seed, int requestsPerSecond, Duration duration) throws InterruptedException {
         SplittableRandom random = new SplittableRandom(seed);
         List<Semaphore> room = nodes.stream()
                 .map(_ -> new Semaphore(REQUESTS_IN_FLIGHT_PER_NODE))
                 .toList();
-        startStories(new SplittableRandom(~seed));
+        if (changesCatalog) startStories(new SplittableRandom(~seed));
         long start = System.nanoTime();
         for (long due = 0; due < duration.toNanos(); due += 1_000_000_000L / requestsPerSecond) {
             Thread.sleep(Duration.ofNanos(start + due - System.nanoTime()));
