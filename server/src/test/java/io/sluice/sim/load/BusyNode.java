@@ -13,12 +13,15 @@ import io.sluice.search.gather.Preference;
 import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.RemoteSearcher;
 import io.sluice.search.gather.Search;
+import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import io.sluice.sim.World;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +53,7 @@ final class BusyNode implements Transport {
     private final Pool writers;
     private final Copies copies;
     private final Gatherer gatherer;
+    private final Map<BusyNode, List<Runnable>> lingering = new HashMap<>();
     private final Map<String, Handler> handlers = new HashMap<>();
 
     BusyNode(BusyCluster cluster, int number, String name, double speed) {
@@ -61,7 +65,7 @@ final class BusyNode implements Transport {
         this.processors = new Processors(world, CORES);
         this.network = new Pool(world, processors, 2 * CORES, Processors.USUAL_WEIGHT);
         this.writers = new Pool(world, processors, CORES, Processors.USUAL_WEIGHT);
-        this.copies = new Copies(world, cluster.workload, processors, speed);
+        this.copies = new Copies(world, cluster.workload, processors, speed, cluster.gathering == Gathering.AS_SHIPPED);
         Reception reception = new Reception(copies, copies.load());
         Peers peers = new Peers(
                 view,
@@ -88,18 +92,36 @@ final class BusyNode implements Transport {
                 ended.accept(false);
                 return;
             }
-            boolean wide = shards.size() > Search.MAX_NARROW_SHARDS;
-            Task task = new Task(cluster.workload.anyBody(world.random()), 0, ANY_AGE_MILLIS, wide, null, null);
-            var _ = gatherer.gather(new Search(
-                            task,
-                            shards,
-                            preference,
-                            false,
-                            TIMEOUT,
-                            Moment.now(Clock.SYSTEM),
-                            MemoryClaim.uncounted()))
-                    .whenComplete((_, failure) -> ended.accept(failure == null));
+            gather(cluster.workload.anyBody(world.random()), shards, preference, ended);
         });
+    }
+
+    /** A client's search, whose parts other nodes gather. */
+    void relay(Map<BusyNode, List<ShardRef>> parts, Consumer<Boolean> ended) {
+        SearchBody body = cluster.workload.anyBody(world.random());
+        List<Boolean> outcomes = new ArrayList<>();
+        work(
+                Workload.CLIENT_REQUEST,
+                () -> parts.forEach((relay, shards) -> {
+                    cluster.onCall(this, relay, NodeQuery.ACTION);
+                    sendTo(
+                            relay,
+                            () -> relay.gather(
+                                    body,
+                                    shards,
+                                    Preference.DEFAULT,
+                                    answered -> relay.sendTo(this, () -> {
+                                        outcomes.add(answered);
+                                        if (outcomes.size() == parts.size()) ended.accept(!outcomes.contains(false));
+                                    })));
+                }));
+    }
+
+    private void gather(SearchBody body, List<ShardRef> shards, Preference preference, Consumer<Boolean> ended) {
+        Task task = new Task(body, 0, ANY_AGE_MILLIS, shards.size() > Search.MAX_NARROW_SHARDS, null, null);
+        var _ = gatherer.gather(new Search(
+                        task, shards, preference, false, TIMEOUT, Moment.now(Clock.SYSTEM), MemoryClaim.uncounted()))
+                .whenComplete((_, failure) -> ended.accept(failure == null));
     }
 
     void write(double updates, Runnable applied) {
@@ -125,7 +147,9 @@ final class BusyNode implements Transport {
             world.after(
                     timeout.toNanos() / 1_000,
                     () -> reply.completeExceptionally(new UnreachableException("silent", true)));
-        sendTo(other, () -> other.handle(this, action, request, reply));
+        Runnable arrived = () -> other.handle(this, action, request, reply);
+        if (cluster.gathering == Gathering.HUBS) linger(other, arrived);
+        else sendTo(other, arrived);
         return reply;
     }
 
@@ -145,7 +169,18 @@ final class BusyNode implements Transport {
         });
     }
 
+    private void linger(BusyNode other, Runnable arrived) {
+        List<Runnable> batch = lingering.computeIfAbsent(other, _ -> new ArrayList<>());
+        batch.add(arrived);
+        if (batch.size() > 1) return;
+        world.after(10_000, () -> {
+            lingering.remove(other);
+            sendTo(other, () -> batch.forEach(Runnable::run));
+        });
+    }
+
     private void sendTo(BusyNode other, Runnable arrived) {
+        cluster.onMessage();
         work(Workload.MESSAGE, () -> world.after(ONE_WAY_MICROS, () -> other.work(Workload.MESSAGE, arrived)));
     }
 }

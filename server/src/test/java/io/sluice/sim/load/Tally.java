@@ -50,7 +50,7 @@ final class Tally {
         return String.format(
                 Locale.ROOT,
                 "routed p99 %6.1f ms, %7.3f%% | catalog p50 %5.0f, p99 %5.0f ms, %7.3f%% | write wait p99 %5.0f ms"
-                        + " | cores %.2f, most %.2f | a node calls %3d peers: queries %5.1f/s, fetches %4.1f, pings %4.1f",
+                        + " | cores %.2f, most %.2f | a node calls %3d peers: queries %5.1f/s, fetches %4.1f, pings %4.1f | it sends %3.0f messages/s",
                 routed.millis(99),
                 100 * routed.answered(),
                 catalog.millis(50),
@@ -62,6 +62,7 @@ final class Tally {
                 links.size() / nodes,
                 callsPerNode("search/query"),
                 callsPerNode("search/fetch"),
-                callsPerNode("search/ping"));
+                callsPerNode("search/ping"),
+                callsPerNode("message"));
     }
 }
