@@ -54,6 +54,16 @@ Scores are computed with Lucene's own `SimScorer` and summed as it sums them, an
 - We expected pairs in titles to be the cost. Half of it was the one search in twelve that wants all of three words, since that reaches the descriptions.
 - Putting the filter into every intersection made searches for *any* word in a category slower: 3.7, 6.6 and 13 ms for one, two and three words became 6.0, 12.6 and 20. A category's postings are longer than most words'. It now joins only if the intersection would be large without it.
 
+Other shapes of the same words, one short run each with cold JVMs, counting included:
+
+| Mean ms | Lucene's collector | Passes |
+|---|---|---|
+| `tie_breaker: 0.3` | 429 | 33 |
+| `most_fields` | 36 | 36 |
+| The description alone | 38 | 39 |
+
+So where a search must go through long postings anyway, passes gain nothing and lose nothing.
+
 ## Keeping finalists, when scores shift every second
 
 A kept top ten is wrong a second later, because BM25's statistics move. But they move by a known bound: a word's score grows by at most its
