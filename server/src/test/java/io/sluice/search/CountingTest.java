@@ -84,6 +84,28 @@ class CountingTest {
         assertThat(lucene.keptCounts().corrected()).isPositive();
     }
 
+    /** Each shard's buckets would fit the limit, and so would the answer, but not all of them side by side. */
+    @Test
+    void countingInPartsNeedsNoMoreRoomThanCountingWhole() throws IOException {
+        lucene = new LuceneSearch(new MemoryShares(64 << 20));
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < 10_000; id++) {
+                List<Integer> sizes = IntStream.range(id / SHARDS * 12, id / SHARDS * 12 + 12)
+                        .boxed()
+                        .toList();
+                shardOf(id).put("" + id, "{\"sizes\":" + sizes + "}");
+            }
+            rig.publish();
+            List<ShardView> views = rig.shards.stream().map(RigShard::acquire).toList();
+            SearchBody body =
+                    new SearchBody(Json.toBytes(SearchRig.json("{'size':0,'aggs':{'a':{'terms':{'field':'sizes'}}}}")));
+            JsonNode shown = render(body, search(body, views, Integer.MAX_VALUE));
+            views.forEach(ShardView::close);
+            assertThat(shown.at("/a/sum_other_doc_count").asInt()).isEqualTo(2 * (60_000 - 10));
+        }
+    }
+
     private void run(long seed, int items, int rounds, int searches, long heapBytes) throws IOException {
         random = new Random(seed);
         facets = new RandomFacets(random);

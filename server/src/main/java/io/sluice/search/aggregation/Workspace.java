@@ -24,6 +24,7 @@ public final class Workspace {
     private final Batch batch = new Batch();
     private long usedBytes;
     private long heldBytes;
+    private long partsBytes;
 
     /** One that no budget counts. */
     public Workspace(long limitBytes) {
@@ -34,6 +35,29 @@ public final class Workspace {
     public Workspace(long limitBytes, LongConsumer hold) {
         this.hold = hold;
         this.limitBytes = Math.max(limitBytes, 2L * MAX_BUCKETS * BYTES_PER_BUCKET);
+    }
+
+    /** For counts that will be added to these. It has the same limit for itself, and shares the budget until it is released. */
+    public Workspace part() {
+        return new Workspace(limitBytes, this::onPartGrown);
+    }
+
+    private synchronized void onPartGrown(long bytes) {
+        // It asks for twice what it uses, as this one will.
+        partsBytes += bytes / 2;
+        holdWhatIsUsed();
+    }
+
+    /** Call it once nothing uses the part. */
+    public void release(Workspace part) {
+        long bytes = part.heldBytes();
+        synchronized (this) {
+            partsBytes -= bytes;
+        }
+    }
+
+    private synchronized long heldBytes() {
+        return heldBytes;
     }
 
     /** For counts that outlast the search. Their cache limits them. */
@@ -69,10 +93,15 @@ public final class Workspace {
             throw tooManyBuckets("Counting them needs more than the " + (limitBytes >> 20)
                     + " MB that one search may use. Narrow the query, or split the terms with [include.partition].");
         }
-        if (usedBytes - heldBytes < HOLD_STEP_BYTES) return;
+        holdWhatIsUsed();
+    }
+
+    private void holdWhatIsUsed() {
+        long more = usedBytes + partsBytes - heldBytes;
+        if (more < HOLD_STEP_BYTES) return;
         // As much again for the buckets when they are encoded.
-        hold.accept(2 * (usedBytes - heldBytes));
-        heldBytes = usedBytes;
+        hold.accept(2 * more);
+        heldBytes += more;
     }
 
     /** Every key in the shards, matched or not, for an aggregation that also shows empty buckets. */

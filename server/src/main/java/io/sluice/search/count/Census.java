@@ -62,6 +62,7 @@ public final class Census {
                                     new KeptCounts.Key(shard.question(identity), tier),
                                     kept,
                                     aggregations,
+                                    root,
                                     workspace))
                     .segments
                     .add(segment);
@@ -72,14 +73,9 @@ public final class Census {
     public void finish(Helpers helpers) throws IOException {
         Batch batch = workspace.batch();
         Crew.run(
-                tiers.stream()
-                        .<Crew.Chore>map(tier -> own -> tier.addKept(root, own))
-                        .toList(),
-                batch,
-                helpers);
+                tiers.stream().<Crew.Chore>map(tier -> own -> tier.addKept(own)).toList(), batch, helpers);
         List<Crew.Chore> chores = new ArrayList<>();
         for (Tier tier : tiers) tier.addChores(chores);
         Crew.run(chores, batch, helpers);
-        for (Tier tier : tiers) tier.finish(root);
     }
 }

@@ -21,6 +21,9 @@ public final class KeptCounts {
     /** A log then holds more changes than are worth correcting for in all but the broadest searches. */
     private static final int DOCS_PER_LOG_BYTE = 2;
 
+    /** No one count may push out most others. */
+    private static final int LEAST_COUNTS = 16;
+
     private static final int LEAST_LOG_BYTES = 16 << 10;
     private static final int MOST_LOG_BYTES = 4 << 20;
 
@@ -51,9 +54,12 @@ public final class KeptCounts {
     private final Cache<Key, KeptCount> counts;
     private final Cache<LogKey, ChangeLog> logs;
 
+    private final long maxCountBytes;
+
     final LongAdder corrected = new LongAdder();
 
     public KeptCounts(long maxBytes) {
+        this.maxCountBytes = maxBytes / LEAST_COUNTS;
         this.counts = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .scheduler(Scheduler.systemScheduler())
@@ -79,6 +85,10 @@ public final class KeptCounts {
     @Nullable
     KeptCount get(Key key) {
         return counts.getIfPresent(key);
+    }
+
+    boolean hasRoomFor(long bytes) {
+        return bytes <= maxCountBytes;
     }
 
     /** Call it again when it has grown. */

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -35,19 +36,30 @@ final class Tier {
     private static final int MATCHES_PER_CORRECTED_DOC = 64;
     private static final int MATCHES_PER_CORRECTED_SEGMENT = 2_000;
 
+    private record Part(Bucket bucket, Workspace workspace) {}
+
     final List<LeafReaderContext> segments = new ArrayList<>();
     private final ShardCount shard;
     private final KeptCounts.Key key;
     private final KeptCounts kept;
     private final Aggregations aggregations;
+    private final Bucket root;
     private final Workspace workspace;
 
     /** One for each thread that has been counting at once. */
-    private final Deque<Bucket> partial = new ConcurrentLinkedDeque<>();
+    private final Deque<Part> parts = new ConcurrentLinkedDeque<>();
 
+    private final AtomicInteger choresLeft = new AtomicInteger();
     private boolean corrected;
 
-    Tier(ShardCount shard, KeptCounts.Key key, KeptCounts kept, Aggregations aggregations, Workspace workspace) {
+    Tier(
+            ShardCount shard,
+            KeptCounts.Key key,
+            KeptCounts kept,
+            Aggregations aggregations,
+            Bucket root,
+            Workspace workspace) {
+        this.root = root;
         this.shard = shard;
         this.key = key;
         this.kept = kept;
@@ -56,26 +68,32 @@ final class Tier {
     }
 
     /** Adds the kept count to the search's bucket, if there is one and it can be brought up to date. */
-    void addKept(Bucket root, Batch batch) throws IOException {
+    void addKept(Batch batch) throws IOException {
         KeptCount count = kept.get(key);
         if (count == null) return;
         synchronized (count) {
             if (count.spoiled || !correct(count, batch)) return;
-            synchronized (root) {
-                root.add(count.bucket, 1);
-            }
+            addToRoot(count.bucket);
             kept.put(key, count);
         }
         corrected = true;
         kept.corrected.increment();
     }
 
+    private void addToRoot(Bucket counted) {
+        synchronized (root) {
+            root.add(counted, 1);
+        }
+    }
+
     private boolean correct(KeptCount count, Batch batch) throws IOException {
         Map<LeafReaderContext, Changes> changed = changesSince(count);
         if (changed == null) return false;
         if (changed.isEmpty()) return true;
-        Bucket were = aggregations.newBucket(workspace);
-        Bucket are = aggregations.newBucket(workspace);
+        Workspace forWere = workspace.part();
+        Workspace forAre = workspace.part();
+        Bucket were = aggregations.newBucket(forWere);
+        Bucket are = aggregations.newBucket(forAre);
         for (Map.Entry<LeafReaderContext, Changes> segment : changed.entrySet())
             shard.countChanges(segment.getKey(), segment.getValue(), were, are, batch);
         count.spoiled = true;
@@ -84,6 +102,8 @@ final class Tier {
         } finally {
             if (count.spoiled) kept.drop(key, count);
         }
+        workspace.release(forWere);
+        workspace.release(forAre);
         count.marks.putAll(marks());
         return !count.spoiled;
     }
@@ -134,31 +154,44 @@ final class Tier {
             for (long start = 0; start < maxDoc; start += step) {
                 int from = (int) start;
                 int to = (int) Math.min(maxDoc, start + step);
+                choresLeft.incrementAndGet();
                 chores.add(batch -> count(segment, from, to, batch));
             }
         }
     }
 
     private void count(LeafReaderContext segment, int from, int to, Batch batch) throws IOException {
-        Bucket bucket = partial.poll();
-        if (bucket == null) bucket = aggregations.newBucket(workspace);
-        shard.count(segment, from, to, bucket, batch);
-        partial.push(bucket);
+        Part part = parts.poll();
+        if (part == null) {
+            Workspace own = workspace.part();
+            part = new Part(aggregations.newBucket(own), own);
+        }
+        shard.count(segment, from, to, part.bucket(), batch);
+        parts.push(part);
+        // At once, so that a search of many shards does not hold the buckets of each.
+        if (choresLeft.decrementAndGet() == 0) finish();
     }
 
-    /** Adds what the chores counted to the search's bucket, and keeps it if correcting it will be less work. */
-    void finish(Bucket root) {
-        if (corrected) return;
-        Bucket whole = partial.pop();
-        for (Bucket part : partial) whole.add(part, 1);
-        root.add(whole, 1);
-        long worthwhile = (long) Thresholds.size(MATCHES_PER_CORRECTED_SEGMENT, 0) * segments.size();
-        if (work(whole) < worthwhile
-                || docs(segments) * MAX_SHARD_PER_TIER < docs(shard.segments())
-                || !segments.stream().allMatch(shard::lasts)) return;
-        Workspace own = workspace.forKeeping();
-        Bucket copy = aggregations.newBucket(own);
-        copy.add(whole, 1);
-        kept.put(key, new KeptCount(copy, own, marks(), key.question().bytes()));
+    private void finish() {
+        Part whole = parts.pop();
+        for (Part part = parts.poll(); part != null; part = parts.poll()) {
+            whole.bucket().add(part.bucket(), 1);
+            workspace.release(part.workspace());
+        }
+        addToRoot(whole.bucket());
+        if (isWorthKeeping(whole)) {
+            Workspace own = workspace.forKeeping();
+            Bucket copy = aggregations.newBucket(own);
+            copy.add(whole.bucket(), 1);
+            kept.put(key, new KeptCount(copy, own, marks(), key.question().bytes()));
+        }
+        workspace.release(whole.workspace());
+    }
+
+    private boolean isWorthKeeping(Part whole) {
+        return work(whole.bucket()) >= (long) Thresholds.size(MATCHES_PER_CORRECTED_SEGMENT, 0) * segments.size()
+                && docs(segments) * MAX_SHARD_PER_TIER >= docs(shard.segments())
+                && kept.hasRoomFor(whole.workspace().usedBytes())
+                && segments.stream().allMatch(shard::lasts);
     }
 }
