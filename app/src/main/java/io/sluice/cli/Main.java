@@ -15,6 +15,7 @@ import io.sluice.security.UserCommand;
 import io.sluice.teststore.StoreCommand;
 import io.sluice.tool.DrainCommand;
 import io.sluice.tool.StatusCommand;
+import io.sluice.tool.copy.CopySnapshotCommand;
 import io.sluice.tool.export.ExportCommand;
 import io.sluice.tool.load.LoadCommand;
 import io.sluice.tool.verify.VerifyCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             ExportCommand.class,
             VerifyCommand.class,
+            CopySnapshotCommand.class,
             NodeCommand.class,
             CoordinatorCommand.class,
             SecureCommand.class,

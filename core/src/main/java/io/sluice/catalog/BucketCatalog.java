@@ -14,8 +14,6 @@ import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
 import io.sluice.shard.Freshness;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -55,8 +53,7 @@ public final class BucketCatalog {
         this.bucket = bucket;
         this.readAsked = new Signal(fibers);
         this.provenAt = Moment.now(fibers);
-        String uuid = new UUID(fibers.random().nextLong(), fibers.random().nextLong()).toString();
-        Catalog empty = new Catalog(uuid, 0, new TreeMap<>(), List.of());
+        Catalog empty = Catalog.empty(fibers.random());
         Requests requests = bucket.requests(Priority.URGENT, () -> true);
         this.lastSeen = load(fibers, requests, readOrCreate(requests, empty), empty);
         this.current = lastSeen.value().catalog();

@@ -2,6 +2,7 @@ package io.sluice.catalog;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,7 +12,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +29,21 @@ public final class Catalog {
             long version,
             long fence,
             SortedMap<String, IndexMetadata> indices,
-            List<ShardId> deleted) {}
+            List<ShardId> deleted,
+            Holds holds) {}
 
     public Catalog(String clusterUuid, long version, SortedMap<String, IndexMetadata> indices, List<ShardId> deleted) {
-        this(new State(clusterUuid, version, 0, byName(indices.values()), List.copyOf(deleted)));
+        this(new State(clusterUuid, version, 0, byName(indices.values()), List.copyOf(deleted), Holds.NONE));
     }
 
     private Catalog(State state) {
         this.state = state;
         state.indices.values().forEach(index -> byUuid.put(index.uuid(), index));
+    }
+
+    /** That of a new cluster. */
+    public static Catalog empty(RandomGenerator random) {
+        return new Catalog(new UUID(random.nextLong(), random.nextLong()).toString(), 0, new TreeMap<>(), List.of());
     }
 
     public String clusterUuid() {
@@ -55,6 +65,10 @@ public final class Catalog {
         return state.deleted;
     }
 
+    public Holds holds() {
+        return state.holds;
+    }
+
     /** A definition that was uploaded before this last rose can no longer enter the catalog, so cleanup may take it. */
     long fence() {
         return state.fence;
@@ -69,21 +83,50 @@ public final class Catalog {
                 Stream.concat(indices().values().stream(), Stream.of(index)).toList());
     }
 
+    public Catalog with(Holds next) {
+        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), deleted(), next));
+    }
+
+    /** Throws a 400 while a snapshot of the index is being taken, which its user may be counting on. */
     public Catalog without(IndexMetadata index) {
+        for (SnapshotEntry entry : holds().snapshots()) {
+            if (entry.state() != SnapshotEntry.State.IN_PROGRESS
+                    || !entry.indices().contains(index.name())) continue;
+            throw new SluiceException(
+                    400,
+                    "snapshot_in_progress_exception",
+                    "cannot delete [" + index.name() + "] while the snapshot [" + entry.name()
+                            + "] of it is being taken. Wait for that snapshot, or delete it.");
+        }
         return withIndices(indices().values().stream()
                         .filter(other -> !other.name().equals(index.name()))
                         .toList())
-                .withDeleted(Stream.concat(deleted().stream(), index.shardIds().stream()));
+                .withUnwanted(index.shardIds());
     }
 
+    /** Has these shards retired, as those of a deleted index are, so that their objects can go. */
+    public Catalog withUnwanted(Collection<ShardId> shards) {
+        return withDeleted(Stream.concat(deleted().stream(), shards.stream()).distinct());
+    }
+
+    /** A deleted index keeps what it borrowed until its last shard is retired. */
     public Catalog withRetired(List<ShardId> shards) {
         Set<ShardId> retired = Set.copyOf(shards);
-        return withDeleted(deleted().stream().filter(shard -> !retired.contains(shard)));
+        Catalog next = withDeleted(deleted().stream().filter(shard -> !retired.contains(shard)));
+        Set<String> unretired = next.deleted().stream().map(ShardId::indexUuid).collect(Collectors.toSet());
+        return next.with(holds().withoutLoansTo(uuid -> byUuid(uuid) == null && !unretired.contains(uuid)));
+    }
+
+    /** Gives up a job, if it is still listed. */
+    public Catalog withFailed(Holds.Job job, String reason, long nowMillis) {
+        if (!holds().runs(job.id())) return this;
+        return with(holds().ended(job.id(), SnapshotEntry.State.FAILED, reason, nowMillis))
+                .withUnwanted(job.prepared());
     }
 
     /** Of two with one name, the later counts. */
     Catalog withIndices(Collection<IndexMetadata> next) {
-        return new Catalog(new State(clusterUuid(), version(), fence(), byName(next), deleted()));
+        return new Catalog(new State(clusterUuid(), version(), fence(), byName(next), deleted(), holds()));
     }
 
     Catalog withDefinitions(Function<IndexMetadata, Definition> next) {
@@ -93,24 +136,26 @@ public final class Catalog {
     }
 
     Catalog withFenceRaised() {
-        return new Catalog(new State(clusterUuid(), version(), fence() + 1, indices(), deleted()));
+        return new Catalog(new State(clusterUuid(), version(), fence() + 1, indices(), deleted(), holds()));
     }
 
     Catalog withVersion(long next) {
-        return new Catalog(new State(clusterUuid(), next, fence(), indices(), deleted()));
+        return new Catalog(new State(clusterUuid(), next, fence(), indices(), deleted(), holds()));
     }
 
     private Catalog withDeleted(Stream<ShardId> next) {
-        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), next.toList()));
+        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), next.toList(), holds()));
     }
 
+    /** Without the holds, which a change seldom touches. */
     static Catalog readFrom(Decoder in) {
         return new Catalog(new State(
                 in.string(),
                 in.number(),
                 in.number(),
                 byName(in.list(IndexMetadata::readFrom)),
-                List.copyOf(in.list(ShardId::readFrom))));
+                List.copyOf(in.list(ShardId::readFrom)),
+                Holds.NONE));
     }
 
     void writeTo(Encoder out) {

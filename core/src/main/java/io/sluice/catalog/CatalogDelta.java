@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one write of the catalog changed, as the other nodes are told of it. It carries the new definitions, so that they
@@ -14,8 +15,13 @@ import java.util.TreeMap;
  *
  * @param changed the new catalog, with only those indices that differ
  * @param removed the names that it no longer has
+ * @param holds null if they are as they were
  */
-record CatalogDelta(long baseVersion, Catalog changed, List<String> removed) {
+record CatalogDelta(
+        long baseVersion,
+        Catalog changed,
+        List<String> removed,
+        @Nullable Holds holds) {
     static CatalogDelta between(Catalog base, Catalog next) {
         List<IndexMetadata> differing = new ArrayList<>();
         for (IndexMetadata index : next.indices().values()) {
@@ -29,7 +35,8 @@ record CatalogDelta(long baseVersion, Catalog changed, List<String> removed) {
                 next.withIndices(differing),
                 base.indices().keySet().stream()
                         .filter(name -> !next.indices().containsKey(name))
-                        .toList());
+                        .toList(),
+                base.holds().equals(next.holds()) ? null : next.holds());
     }
 
     /** The base must have {@link #baseVersion}. */
@@ -43,17 +50,17 @@ record CatalogDelta(long baseVersion, Catalog changed, List<String> removed) {
                                 ? index.with(Objects.requireNonNull(base.byUuid(index.uuid()))
                                         .definition())
                                 : index));
-        return changed.withIndices(indices.values());
+        return changed.withIndices(indices.values()).with(holds == null ? base.holds() : holds);
     }
 
     byte[] toBytes() {
         Encoder out = new Encoder().number(baseVersion);
         changed.writeTo(out);
-        return out.strings(removed).toBytes();
+        return out.strings(removed).optional(holds, Holds::writeTo).toBytes();
     }
 
     static CatalogDelta fromBytes(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new CatalogDelta(in.number(), Catalog.readFrom(in), in.strings());
+        return new CatalogDelta(in.number(), Catalog.readFrom(in), in.strings(), in.optional(Holds::readFrom));
     }
 }

@@ -21,7 +21,7 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         return new CatalogObject(Formats.CURRENT, catalog, List.of());
     }
 
-    CatalogObject next(Catalog changed, long changeId) {
+    public CatalogObject next(Catalog changed, long changeId) {
         List<Long> changes = Stream.concat(
                         recentChanges.stream().skip(Math.max(0, recentChanges.size() + 1 - CHANGES_KEPT)),
                         Stream.of(changeId))
@@ -33,12 +33,16 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         return Envelope.CATALOG.wrap(out -> {
             catalog.withDefinitions(index -> index.definition().reference()).writeTo(out);
             out.list(recentChanges, (id, _) -> out.fixedLong(id));
+            if (!catalog.holds().equals(Holds.NONE)) catalog.holds().writeTo(out);
         });
     }
 
     public static CatalogObject decode(byte[] bytes) {
         Decoder in = Envelope.CATALOG.unwrap(bytes);
         if (in.format() == 1) return FirstFormat.decode(in.bytes());
-        return new CatalogObject(in.format(), Catalog.readFrom(in), in.list(Decoder::fixedLong));
+        Catalog catalog = Catalog.readFrom(in);
+        List<Long> changes = in.list(Decoder::fixedLong);
+        return new CatalogObject(
+                in.format(), in.remaining() == 0 ? catalog : catalog.with(Holds.readFrom(in)), changes);
     }
 }

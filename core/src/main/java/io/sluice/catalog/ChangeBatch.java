@@ -38,7 +38,9 @@ final class ChangeBatch {
         Catalog catalog = stored;
         for (Change change : changes) {
             try {
-                catalog = requireReadable(catalog, change.function.apply(catalog));
+                Catalog next = change.function.apply(catalog);
+                requireNewVersions(catalog, next);
+                catalog = requireReadable(catalog, next);
                 change.refusal = null;
             } catch (RuntimeException e) {
                 change.refusal = e;
@@ -57,6 +59,18 @@ final class ChangeBatch {
 
     void fail(RuntimeException cause) {
         changes.forEach(change -> change.outcome.completeExceptionally(cause));
+    }
+
+    /** Cleanup takes any other definition of the current version for one that lost a race, though a log might name it. */
+    private static void requireNewVersions(Catalog before, Catalog after) {
+        for (IndexMetadata index : after.indices().values()) {
+            IndexMetadata old = before.byUuid(index.uuid());
+            if (old != null
+                    && index.mappingVersion() <= old.mappingVersion()
+                    && !index.definition().equals(old.definition()))
+                throw new IllegalStateException(
+                        "the definition of [" + index.name() + "] changes, and its version does not rise");
+        }
     }
 
     /** What nodes cannot read back, such as JSON that is nested too deeply, would stop the whole cluster. */

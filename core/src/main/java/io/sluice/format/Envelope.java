@@ -17,7 +17,9 @@ public enum Envelope {
     HEAD('H'),
     LOG('L'),
     MANIFEST('M'),
-    BUNDLE('B');
+    BUNDLE('B'),
+    SNAPSHOT('S'),
+    BORROWED('R');
 
     private static final int HEADER_BYTES = 4;
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Keys {
     public static final String CATALOG = "catalog";
     public static final String DEFINITIONS = "definitions/";
+    public static final String SNAPSHOTS = "snapshots/";
     public static final String WRITERS = "writers/";
     public static final String SHARDS = "shards/";
     public static final String PROBES = "probes/";
@@ -50,11 +51,24 @@ public final class Keys {
     }
 
     public static String owner(ShardId shard) {
-        return SHARDS + shard + "/owner";
+        return shard(shard) + "owner";
+    }
+
+    /** The prefix of all that belongs to a shard. */
+    public static String shard(ShardId shard) {
+        return SHARDS + shard + "/";
+    }
+
+    public static String borrowed(ShardId shard) {
+        return shard(shard) + "borrowed";
+    }
+
+    public static String snapshot(String uuid) {
+        return SNAPSHOTS + uuid;
     }
 
     public static String segments(ShardId shard) {
-        return SHARDS + shard + "/segments/";
+        return shard(shard) + "segments/";
     }
 
     public static String segment(ShardId shard, long term, long number) {

@@ -5,6 +5,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.shard.Snapshot;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A checkpoint's content: a {@link Snapshot} with the place of every file. It counts only once a head names it. */
 public record Manifest(
@@ -19,6 +20,12 @@ public record Manifest(
     public Snapshot snapshot() {
         return new Snapshot(
                 files.stream().map(StoredFile::file).toList(), readerState, writerState, maxSeqNo, mappingVersion);
+    }
+
+    /** The same content, for that shard and with its files in other places. */
+    public Manifest movedTo(ShardId nextShard, UnaryOperator<StoredFile> place) {
+        return new Manifest(
+                nextShard, id, files.stream().map(place).toList(), readerState, writerState, maxSeqNo, mappingVersion);
     }
 
     public long sizeBytes() {

@@ -21,11 +21,11 @@ public record Pointer(CheckpointId id, Extent slice, int manifestLength) {
         return new Extent(slice.key(), slice.end() - manifestLength, manifestLength);
     }
 
-    static Pointer readFrom(Decoder in) {
+    public static Pointer readFrom(Decoder in) {
         return new Pointer(CheckpointId.readFrom(in), Extent.readFrom(in), in.count());
     }
 
-    void writeTo(Encoder out) {
+    public void writeTo(Encoder out) {
         id.writeTo(out);
         slice.writeTo(out);
         out.number(manifestLength);

@@ -11,6 +11,7 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.Writer;
 import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Takeover;
+import io.sluice.snapshot.PinnedShard;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -46,6 +47,11 @@ public final class Replication {
                                     .string(running == null ? "" : running.id())
                                     .toBytes();
                         }));
+        PinRequests pins = new PinRequests(node.fibers(), shard -> {
+            Writer running = runningWriter();
+            return running == null ? null : running.tenure(shard);
+        });
+        node.transport().register(PinnedShard.PIN, (_, request) -> node.fibers().supply(() -> pins.answer(request)));
         node.cluster().onChange(_ -> node.fibers().start(this::followLayout));
         followLayout();
     }

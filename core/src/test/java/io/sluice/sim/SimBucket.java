@@ -6,6 +6,9 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.BlobStore.Blob;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStore.Upload;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
+import io.sluice.format.Keys;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +38,12 @@ public final class SimBucket {
 
     void observe(Observer next) {
         observer = next;
+    }
+
+    /** For a simulation of replication alone, whose cleanup still asks the catalog for snapshots. */
+    public void addEmptyCatalog() {
+        Catalog empty = new Catalog("cluster", 0, new TreeMap<>(), List.of());
+        put(Keys.CATALOG, CatalogObject.first(empty).encode(), Condition.ABSENT);
     }
 
     public SortedMap<String, Blob> objects() {

@@ -149,17 +149,7 @@ final class CatalogClients {
         UnaryOperator<Catalog> change = catalog -> {
             IndexMetadata index = catalog.byUuid(MARKS.uuid());
             if (index.aliases().has(mark)) throw SluiceException.illegalArgument("applied twice");
-            return catalog.with(new IndexMetadata(
-                    index.name(),
-                    index.uuid(),
-                    index.createdMillis(),
-                    index.shards(),
-                    index.replicas(),
-                    index.refreshMillis(),
-                    index.settings(),
-                    index.mappings(),
-                    index.mappingVersion(),
-                    index.aliases().deepCopy().set(mark, Json.object())));
+            return catalog.with(index.withAliases(index.aliases().deepCopy().set(mark, Json.object())));
         };
         record.watch(
                 run,

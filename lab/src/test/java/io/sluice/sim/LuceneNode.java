@@ -20,6 +20,7 @@ import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
+import io.sluice.snapshot.Snapshots;
 import io.sluice.transport.Transport;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter;
@@ -105,6 +106,7 @@ final class LuceneNode implements Machine {
         boolean ready;
         SharedCatalog catalog;
         WriteRouter writes;
+        Snapshots snapshots;
         Replication replication;
         private final Path directory = site.directory().resolve(name + "-" + runs.size());
         private final List<ShardStorage> storages = new CopyOnWriteArrayList<>();
@@ -132,6 +134,8 @@ final class LuceneNode implements Machine {
                     fibers, bucket, transport, view, host, GRACE_MILLIS, site.packBytes(), site.logBytes(), () -> {});
             replication = new Replication(context);
             writes = new WriteRouter(catalog, view, transport, scheduler, memory);
+            snapshots = new Snapshots(fibers, bucket, catalog, transport, view);
+            fibers.start(() -> snapshots.tend(() -> name.endsWith("1"), GRACE_MILLIS));
             replication.start();
             fibers.start(stored::keepFresh);
             ready = true;

@@ -36,6 +36,7 @@ import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestServer;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.AdminEndpoints;
+import io.sluice.rest.admin.indices.WildcardDeletes;
 import io.sluice.rest.document.DocumentEndpoints;
 import io.sluice.rest.search.SearchEndpoints;
 import io.sluice.runtime.Fibers;
@@ -43,6 +44,7 @@ import io.sluice.runtime.Scheduler;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.search.SearchService;
 import io.sluice.security.Security;
+import io.sluice.snapshot.Snapshots;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport.Lane;
 import io.sluice.transport.tcp.TcpTransport;
@@ -176,8 +178,18 @@ final class Node {
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, memory);
         brake.watch(searches::delayNanos);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
+        Snapshots snapshots = new Snapshots(fibers, bucket, catalog, transport, cluster);
         admin = new AdminEndpoints(
-                catalog, cluster, cluster.admin(), transport, schemas, copies, writes, new TrafficTotals(meters));
+                catalog,
+                cluster,
+                cluster.admin(),
+                transport,
+                schemas,
+                copies,
+                writes,
+                new TrafficTotals(meters),
+                snapshots,
+                options.wildcardDeletes ? WildcardDeletes.ALLOWED : WildcardDeletes.REFUSED);
         List<Route> routes = routes(schemas, writes, searches);
 
         warmUp.awaitOpeningRounds();
@@ -189,6 +201,7 @@ final class Node {
         fibers.start(() -> status.keepCurrent(replication, load, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
+        fibers.start(() -> snapshots.tend(cluster::isController, context.cleanupGraceMillis()));
         ConditionWatch conditions = new ConditionWatch(fibers, bucket, transport, cluster);
         fibers.start(() -> conditions.run(context.cleanupGraceMillis()));
         fibers.start(new WriteTrials(fibers, bucket, transport, cluster)::run);

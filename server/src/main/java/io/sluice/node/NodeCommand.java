@@ -86,6 +86,11 @@ public final class NodeCommand implements Callable<Integer> {
                     "How long /_ready says 503 after SIGTERM before the port closes. A load balancer needs that long to notice.")
     Duration stopNotice;
 
+    @Option(
+            names = "--allow-wildcard-deletes",
+            description = "Let a request delete the indices or snapshots that a pattern matches.")
+    boolean wildcardDeletes;
+
     @Mixin
     S3Options store;
 

@@ -72,6 +72,7 @@ final class Simulation {
 
     /** Throws on a violation. Returns a number that a replay of the seed must give again. */
     long run() {
+        bucket.addEmptyCatalog();
         bucket.observe(promises);
         world.afterEachStep(promises::checkSearches);
         controller.tick();
@@ -165,7 +166,8 @@ final class Simulation {
     private List<String> leftovers() {
         List<String> left = new ArrayList<>();
         bucket.objects().forEach((key, blob) -> {
-            boolean permanent = key.endsWith("/head")
+            boolean permanent = key.equals(Keys.CATALOG)
+                    || key.endsWith("/head")
                     || key.endsWith("/owner")
                     || (key.contains("/log/") && LogSlot.decode(blob.bytes()).seal());
             // A quiet shard must not pin a pack.

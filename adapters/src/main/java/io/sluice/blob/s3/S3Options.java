@@ -42,6 +42,23 @@ public final class S3Options {
     @Option(names = "--store-ca", paramLabel = "FILE", description = "PEM certificates to trust for an https store.")
     private @Nullable Path trustedCa;
 
+    public S3Options() {}
+
+    S3Options(
+            List<URI> endpoints,
+            String bucket,
+            String region,
+            @Nullable Path credentialsFile,
+            boolean awsCredentials,
+            @Nullable Path trustedCa) {
+        this.endpoints = endpoints;
+        this.bucket = bucket;
+        this.region = region;
+        this.credentialsFile = credentialsFile;
+        this.awsCredentials = awsCredentials;
+        this.trustedCa = trustedCa;
+    }
+
     /**
      * Unless other credentials are given, the store is taken to be the cluster's own, whose keys and authority are in
      * the security folder. Throws IllegalArgumentException, with a message for the user, if the options do not fit.

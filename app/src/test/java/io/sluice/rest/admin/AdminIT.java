@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AdminIT {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("--nodes=3");
+    static final TestCluster CLUSTER = new TestCluster("--node-arg=--allow-wildcard-deletes", "--nodes=3");
 
     @AfterEach
     void deleteIndices() {

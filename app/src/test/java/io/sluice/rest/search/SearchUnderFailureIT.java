@@ -21,7 +21,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Scrolls, points in time, aliases, collapsing and {@code _msearch} when a node fails: a whole answer or an error, never a part. */
 class SearchUnderFailureIT {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("--nodes=3");
+    static final TestCluster CLUSTER = new TestCluster("--node-arg=--allow-wildcard-deletes", "--nodes=3");
 
     private static final int ITEMS = 40;
     private static final List<String> ALL =

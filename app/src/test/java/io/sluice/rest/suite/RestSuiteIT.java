@@ -30,7 +30,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @EnabledIfSystemProperty(named = "rest.suite", matches = ".+")
 class RestSuiteIT {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("--nodes=2", "--store-rps=0");
+    static final TestCluster CLUSTER =
+            new TestCluster("--node-arg=--allow-wildcard-deletes", "--nodes=2", "--store-rps=0");
 
     private static final SortedMap<String, Integer> COUNTS = new TreeMap<>();
     private static final List<String> REPORT = new ArrayList<>();

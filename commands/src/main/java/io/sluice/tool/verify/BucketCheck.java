@@ -1,11 +1,14 @@
 package io.sluice.tool.verify;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
+import io.sluice.snapshot.SnapshotContent;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
 import java.util.ArrayList;
@@ -45,7 +48,8 @@ final class BucketCheck {
 
     Report run() throws InterruptedException, ExecutionException {
         SortedSet<String> listed = bucket.list();
-        Collection<IndexMetadata> indices = readCatalog();
+        Catalog catalog = readCatalog();
+        Collection<IndexMetadata> indices = catalog.indices().values();
         Map<String, Consumer<Set<String>>> writers = new LinkedHashMap<>();
         lastSlots(listed)
                 .forEach((writer, last) -> writers.put(
@@ -62,6 +66,12 @@ final class BucketCheck {
         Map<String, Consumer<Set<String>>> definitions = new LinkedHashMap<>();
         for (IndexMetadata index : indices) definitions.put(index.name(), _ -> checkDefinition(index.uuid()));
         confirmAll("mappings", definitions);
+        Map<String, Consumer<Set<String>>> snapshots = new LinkedHashMap<>();
+        for (SnapshotEntry entry : catalog.holds().snapshots()) {
+            if (entry.state() == SnapshotEntry.State.SUCCESS)
+                snapshots.put("snapshot " + entry.name(), problems -> checkSnapshot(entry.uuid(), problems));
+        }
+        confirmAll("snapshots", snapshots);
         return new Report(
                 findings,
                 indices.size(),
@@ -71,15 +81,12 @@ final class BucketCheck {
                         .toList());
     }
 
-    private Collection<IndexMetadata> readCatalog() {
+    private Catalog readCatalog() {
         try {
-            return bucket.require(Keys.CATALOG, CatalogObject::decode)
-                    .catalog()
-                    .indices()
-                    .values();
+            return bucket.require(Keys.CATALOG, CatalogObject::decode).catalog();
         } catch (CorruptDataException e) {
             findings.damage.add(e.getMessage() + " (so no shard was checked)");
-            return List.of();
+            return new Catalog("", 0, new TreeMap<>(), List.of());
         }
     }
 
@@ -94,6 +101,20 @@ final class BucketCheck {
         bucket.require(key, Definition::decode);
     }
 
+    private void checkSnapshot(String uuid, Set<String> problems) {
+        if (!bucket.require(Keys.CATALOG, CatalogObject::decode)
+                .catalog()
+                .holds()
+                .lists(uuid)) return;
+        findings.referenced.add(Keys.snapshot(uuid));
+        for (SnapshotContent.Index index :
+                bucket.require(Keys.snapshot(uuid), SnapshotContent::decode).indices()) {
+            for (ShardId shard : index.metadata().shardIds())
+                new ShardCheck(bucket, findings, shard, quick, true)
+                        .checkCheckpoint(index.shards().get(shard.number()).checkpoint(), problems);
+        }
+    }
+
     private static Map<String, Long> lastSlots(Set<String> listed) {
         Map<String, Long> last = new TreeMap<>();
         for (String key : listed) {
@@ -105,7 +126,7 @@ final class BucketCheck {
     }
 
     private static boolean isPermanent(String key) {
-        return key.matches("catalog|probe|shards/[^/]+/owner|writers/[^/]+/head");
+        return key.matches("catalog|probe|shards/[^/]+/(owner|borrowed)|writers/[^/]+/head");
     }
 
     private void confirmAll(String what, Map<String, Consumer<Set<String>>> looks)

@@ -1,6 +1,7 @@
 package io.sluice.tool.verify;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.format.StoredFile;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +15,9 @@ final class Findings {
     private static final int MAX_LOOKS = 20;
 
     final Set<String> referenced = ConcurrentHashMap.newKeySet();
+    /** Snapshots and indices share files, and each is read once. */
+    final Set<StoredFile> sound = ConcurrentHashMap.newKeySet();
+
     final Set<String> damage = new ConcurrentSkipListSet<>();
     final Set<String> doubts = new ConcurrentSkipListSet<>();
     final LongAdder files = new LongAdder();

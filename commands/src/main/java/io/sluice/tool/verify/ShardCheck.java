@@ -12,7 +12,6 @@ import io.sluice.format.Pointer;
 import io.sluice.format.StoredFile;
 import io.sluice.id.ShardId;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.zip.CRC32C;
 
@@ -23,7 +22,6 @@ final class ShardCheck {
     private final ShardId shard;
     private final boolean quick;
     private final boolean everPublished;
-    private final Set<StoredFile> sound = new HashSet<>();
 
     ShardCheck(BucketReader bucket, Findings findings, ShardId shard, boolean quick, boolean everPublished) {
         this.bucket = bucket;
@@ -52,7 +50,7 @@ final class ShardCheck {
         else if (owner.base().log() != null) checkLog(owner.base().log());
     }
 
-    private void checkCheckpoint(Pointer checkpoint, Set<String> problems) {
+    void checkCheckpoint(Pointer checkpoint, Set<String> problems) {
         findings.referenced.add(checkpoint.slice().key());
         Manifest manifest = bucket.read(checkpoint.manifest(), Manifest::decode);
         if (!manifest.shard().equals(shard) || !manifest.id().equals(checkpoint.id()))
@@ -61,7 +59,7 @@ final class ShardCheck {
         // Packs go first, since they are the first to be cleaned up.
         manifest.files().stream()
                 .sorted(Comparator.comparing(file -> !Keys.isPack(file.key())))
-                .filter(file -> !sound.contains(file))
+                .filter(file -> !findings.sound.contains(file))
                 .forEach(file -> Findings.note(problems, () -> checkFile(file)));
     }
 
@@ -75,7 +73,7 @@ final class ShardCheck {
         if (!quick && (int) checksum.getValue() != stored.file().checksum())
             throw new CorruptDataException(
                     stored.key() + ": the file " + stored.file().name() + " fails its checksum");
-        sound.add(stored);
+        findings.sound.add(stored);
         findings.files.increment();
     }
 

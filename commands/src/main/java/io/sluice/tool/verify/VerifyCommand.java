@@ -3,18 +3,12 @@ package io.sluice.tool.verify;
 import static io.sluice.option.Arguments.require;
 
 import io.sluice.blob.s3.S3BlobStore;
-import io.sluice.blob.s3.S3Options;
-import io.sluice.blob.s3.S3Settings;
-import io.sluice.launch.LocalCluster;
-import io.sluice.security.SecurityOption;
+import io.sluice.tool.ClusterBucket;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,14 +21,8 @@ import picocli.CommandLine.Option;
 public final class VerifyCommand implements Callable<Integer> {
     private static final int DAMAGED = 3;
 
-    @Option(
-            names = "--cluster",
-            paramLabel = "DIR",
-            description = "Check the bucket of this local cluster, in place of the store options.")
-    private @Nullable Path clusterDirectory;
-
     @Mixin
-    private Target target;
+    private ClusterBucket target;
 
     @Option(names = "--quick", description = "Check that each index file is there, but not its checksum.")
     private boolean quick;
@@ -45,21 +33,12 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--unreferenced", description = "List the objects that no latest checkpoint or log uses.")
     private boolean listUnreferenced;
 
-    /** The options that a node has for its store. */
-    static final class Target {
-        @Mixin
-        S3Options store;
-
-        @Mixin
-        SecurityOption security;
-    }
-
     @Override
     public Integer call() throws InterruptedException, ExecutionException {
         require(requestsPerSecond >= 1, "--rps must be at least 1");
         BucketCheck.Report report;
         BucketReader bucket;
-        try (S3BlobStore store = new S3BlobStore(settings());
+        try (S3BlobStore store = new S3BlobStore(target.toSettings("verify"));
                 Progress progress = new Progress()) {
             bucket = new BucketReader(store, requestsPerSecond);
             report = new BucketCheck(bucket, quick, progress).run();
@@ -80,21 +59,6 @@ public final class VerifyCommand implements Callable<Integer> {
                 Text.count(report.unreferenced().size()));
         System.out.println(findings.damage.isEmpty() ? "No damage found." : "The bucket is damaged.");
         return findings.damage.isEmpty() ? 0 : DAMAGED;
-    }
-
-    private S3Settings settings() {
-        Target chosen = target;
-        if (clusterDirectory != null) {
-            chosen = new Target();
-            new CommandLine(chosen)
-                    .setUnmatchedArgumentsAllowed(true)
-                    .parseArgs(new LocalCluster(clusterDirectory)
-                            .nodes()
-                            .getFirst()
-                            .arguments()
-                            .toArray(String[]::new));
-        }
-        return chosen.store.toSettings("verify", chosen.security.security());
     }
 
     private static void print(String label, Collection<String> lines) {

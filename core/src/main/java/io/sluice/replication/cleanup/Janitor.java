@@ -18,6 +18,7 @@ import io.sluice.replication.takeover.Seals;
 import io.sluice.replication.takeover.Succession;
 import io.sluice.runtime.Chore;
 import io.sluice.runtime.Fibers;
+import io.sluice.snapshot.Pins;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Removes the packs and logs of dead writers, and the objects of deleted shards. Heads, seals and owners stay. */
+/** Removes the packs and logs of dead writers, and those objects of deleted shards that nothing pins. Heads, seals and owners stay. */
 public final class Janitor {
     private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
     /** A slot with a record is longer. */
@@ -46,6 +47,10 @@ public final class Janitor {
     /** The slot of the log's seal, for each writer that nobody needs any more. */
     private final Map<String, Long> finished = new HashMap<>();
 
+    /** A tombstone is final, and a snapshot may keep its shard's objects for months. */
+    private final Set<ShardId> retired = new HashSet<>();
+
+    private final Pins pins;
     private final List<Chore> chores;
 
     private Set<String> suspects = Set.of();
@@ -54,6 +59,7 @@ public final class Janitor {
         this.node = node;
         this.requests = node.bucket().requests(Priority.CLEANUP, () -> true);
         this.seals = new Seals(node.fibers(), requests);
+        this.pins = new Pins(node.fibers(), requests, node.cleanupGraceMillis());
         this.chores = Stream.generate(() -> new Chore(node.fibers(), node.cleanupGraceMillis()))
                 .limit(3)
                 .toList();
@@ -65,9 +71,9 @@ public final class Janitor {
         run(chores.get(0), this::sweepWriters);
         run(
                 chores.get(1),
-                () -> requests.delete(requests.list(Keys.SHARDS).stream()
+                () -> requests.delete(pins.unpinned(requests.list(Keys.SHARDS).stream()
                         .filter(ofDeletedShards(inCatalog))
-                        .toList()));
+                        .toList())));
         run(chores.get(2), () -> abortUploads(ofDeletedShards(inCatalog)));
     }
 
@@ -145,12 +151,13 @@ public final class Janitor {
     }
 
     private Predicate<String> ofDeletedShards(Predicate<ShardId> inCatalog) {
-        Map<ShardId, Boolean> deleted = new HashMap<>();
+        Set<ShardId> seen = new HashSet<>();
         return key -> {
             Keys.SegmentKey segment = Keys.parseSegmentKey(key);
-            return segment != null
-                    && !inCatalog.test(segment.shard())
-                    && deleted.computeIfAbsent(segment.shard(), this::isRetired);
+            if (segment == null || inCatalog.test(segment.shard())) return false;
+            ShardId shard = segment.shard();
+            if (!retired.contains(shard) && seen.add(shard) && isRetired(shard)) retired.add(shard);
+            return retired.contains(shard);
         };
     }
 

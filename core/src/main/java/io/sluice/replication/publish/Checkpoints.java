@@ -13,8 +13,11 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
+import io.sluice.snapshot.PinnedShard;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -178,6 +181,27 @@ final class Checkpoints {
             current.release();
             moving = false;
         });
+    }
+
+    /** Stores the manifest again under the shard, with those of its files that are in packs. One pinned pack would keep all later ones. */
+    PinnedShard storeOutsidePacks(Manifest manifest) {
+        List<IndexFile> packed = manifest.files().stream()
+                .filter(stored -> Keys.isPack(stored.key()))
+                .map(StoredFile::file)
+                .toList();
+        return objects.store(Priority.MERGE, bundle -> {
+            Map<IndexFile, StoredFile> copies = new HashMap<>();
+            bundle.addFiles(storage, packed).forEach(stored -> copies.put(stored.file(), stored));
+            Manifest alone = manifest.movedTo(shard, stored -> copies.getOrDefault(stored.file(), stored));
+            return PinnedShard.of(alone, bundle.addManifest(alone, bundle.length()));
+        });
+    }
+
+    /** The objects outside packs that a held or later checkpoint may use. */
+    Set<String> inUse() {
+        Set<String> keys = new HashSet<>(retention.known());
+        garbage().forEach(keys::remove);
+        return keys;
     }
 
     /** The shard's objects that no held checkpoint uses and no later one can. */

@@ -70,6 +70,10 @@ final class Retention {
         return held.getFirst().id().term() == term;
     }
 
+    Set<String> known() {
+        return lastUse.keySet();
+    }
+
     int heldCheckpoints() {
         return held.size();
     }

@@ -3,6 +3,7 @@ package io.sluice.replication.publish;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
+import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
@@ -13,9 +14,12 @@ import io.sluice.runtime.Signal;
 import io.sluice.shard.DeposedException;
 import io.sluice.shard.Freshness;
 import io.sluice.shard.Primary;
+import io.sluice.snapshot.PinnedShard;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +53,11 @@ public final class Tenure {
     private boolean over;
     private boolean forfeited;
     private volatile @Nullable Throwable failure;
+    /** Snapshots that wait for the end of a round that began after them. */
+    private final List<CompletableFuture<Settled>> pinning = new ArrayList<>();
+
+    /** A published checkpoint, whose files are held on the disk. */
+    private record Settled(Manifest manifest, PinnedCapture files) {}
 
     Tenure(NodeContext node, Writer writer, Claim claim) {
         this.node = node;
@@ -66,6 +75,25 @@ public final class Tenure {
     public void release() {
         releaseAsked = true;
         wake.raise();
+    }
+
+    /**
+     * Refreshes, and stores that checkpoint so that it needs no pack. The caller's snapshot is in the catalog already, which is
+     * what keeps the objects. Throws {@link CancellationException} if the tenure ends first.
+     */
+    public PinnedShard pin() {
+        if (state != NodeStatus.PrimaryState.ACTIVE || over)
+            throw new CancellationException("the primary is not active");
+        CompletableFuture<Settled> round = new CompletableFuture<>();
+        pinning.add(round);
+        refreshesAsked++;
+        wake.raise();
+        Settled settled = node.fibers().await(round);
+        try {
+            return checkpoints.storeOutsidePacks(settled.manifest());
+        } finally {
+            settled.files().release();
+        }
     }
 
     public NodeStatus.PrimaryStatus status() {
@@ -92,6 +120,7 @@ public final class Tenure {
             refreshesDone = refreshesAsked;
         } finally {
             over = true;
+            pinning.forEach(waiting -> waiting.cancel(false));
             changes.announce();
             if (capture != null) capture.release();
         }
@@ -104,6 +133,7 @@ public final class Tenure {
         checkRunning();
         if (releaseAsked) return;
         long asked = refreshesAsked;
+        int pins = pinning.size();
         boolean forced = asked > refreshesDone;
         boolean refresh = forced || node.now() >= due || writer.log().isPinnedBy(shard);
         boolean changed = primary.changed()
@@ -122,6 +152,12 @@ public final class Tenure {
         }
         refreshesDone = asked;
         changes.announce();
+        for (; pins > 0; pins--) {
+            Manifest published = Objects.requireNonNull(checkpoints.published()).manifest();
+            pinning.removeFirst()
+                    .complete(new Settled(
+                            published, Objects.requireNonNull(capture).retain()));
+        }
         checkpoints.moveOutOfPacks(Objects.requireNonNull(capture));
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.replication.publish;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
@@ -8,11 +9,15 @@ import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Succession;
 import io.sluice.runtime.Chore;
+import io.sluice.snapshot.Borrowed;
+import io.sluice.snapshot.Pins;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes what a running writer no longer needs: log slots, packs, and its shards' own objects. Every limit comes from
@@ -20,6 +25,7 @@ import java.util.stream.LongStream;
  * uses. Listings only suggest candidates. A step that the store refuses holds up no other.
  */
 final class WriterCleanup {
+    private static final Logger LOG = LoggerFactory.getLogger(WriterCleanup.class);
     /** Orphans are rare, and looking for them costs a request per shard. */
     private static final int ROUNDS_PER_SWEEP = 10;
 
@@ -31,6 +37,7 @@ final class WriterCleanup {
     private final Requests requests;
     private final List<Released> released = new ArrayList<>();
     private final Map<Tenure, Long> sweptInRound = new HashMap<>();
+    private final Pins pins;
     private final Chore forgetting;
     private final Chore sweeping;
     private final Chore aborting;
@@ -44,6 +51,7 @@ final class WriterCleanup {
         this.node = node;
         this.writer = writer;
         this.requests = node.bucket().requests(Priority.CLEANUP, writer::running);
+        this.pins = new Pins(node.fibers(), requests, node.cleanupGraceMillis());
         long patience = node.cleanupGraceMillis() / 2;
         this.forgetting = new Chore(node.fibers(), patience);
         this.sweeping = new Chore(node.fibers(), patience);
@@ -92,11 +100,22 @@ final class WriterCleanup {
         if (due.isEmpty()) return;
         for (Tenure tenure : due) {
             sweptInRound.put(tenure, round);
-            requests.list(Keys.segments(tenure.shard())).stream()
+            List<String> keys = requests.list(Keys.shard(tenure.shard()));
+            keys.stream()
                     .filter(key -> mayJudge(tenure, key))
                     .forEach(tenure.checkpoints().retention()::onFound);
+            if (keys.contains(Keys.borrowed(tenure.shard()))) giveBack(tenure);
         }
         aborting.run(() -> abortUploads(due));
+    }
+
+    /** A restored shard never deletes what it borrowed. It only says what it is done with. */
+    private void giveBack(Tenure tenure) {
+        try {
+            Borrowed.keepOnly(requests, tenure.shard(), tenure.checkpoints().inUse());
+        } catch (CorruptDataException e) {
+            LOG.error("{} keeps all that it borrowed: {}", tenure.shard(), e.getMessage());
+        }
     }
 
     private void abortUploads(List<Tenure> tenures) {
@@ -128,11 +147,12 @@ final class WriterCleanup {
             };
             if (parsed.number() < firstKept) garbage.add(key);
         }
-        for (Tenure tenure : writer.tenures()) {
-            List<String> objects = tenure.checkpoints().garbage();
-            garbage.addAll(objects);
-            tenure.checkpoints().retention().onDeleted(objects);
-        }
+        List<Tenure> tenures = writer.tenures();
+        List<String> objects = pins.unpinned(tenures.stream()
+                .flatMap(tenure -> tenure.checkpoints().garbage().stream().filter(key -> mayJudge(tenure, key)))
+                .toList());
+        tenures.forEach(tenure -> tenure.checkpoints().retention().onDeleted(objects));
+        garbage.addAll(objects);
         requests.delete(garbage);
         deletedSlotsAndPacks = logStart + oldestPack;
     }

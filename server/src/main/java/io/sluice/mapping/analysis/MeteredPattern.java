@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -122,6 +123,12 @@ public final class MeteredPattern {
                             : out.append(text, done, text.length()).toString(),
                     edits);
         });
+    }
+
+    /** Replaces every match in a text. What is wrong with the replacement is an {@link IllegalArgumentException}. */
+    public UnaryOperator<String> replacingAll(String replacement, int maxLength) {
+        Replacement parsed = replacement(replacement);
+        return text -> replace(text, parsed, true, maxLength).text();
     }
 
     private Matcher matcher(Meter text) {

@@ -22,6 +22,9 @@ import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.rest.admin.indices.IndexEndpoints;
 import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
+import io.sluice.rest.admin.indices.SnapshotEndpoints;
+import io.sluice.rest.admin.indices.WildcardDeletes;
+import io.sluice.snapshot.Snapshots;
 import io.sluice.transport.Transport;
 import io.sluice.write.route.WriteRouter;
 import java.util.List;
@@ -41,15 +44,18 @@ public final class AdminEndpoints {
             Schemas schemas,
             LocalCopies copies,
             WriteRouter writes,
-            TrafficTotals traffic) {
+            TrafficTotals traffic,
+            Snapshots snapshots,
+            WildcardDeletes wildcards) {
         IndexResolver resolver = new IndexResolver(catalogs);
         CatalogEditor editor = new CatalogEditor(catalogs);
         health = new HealthWatch(catalogs, admin);
         NodeReports reports = new NodeReports(cluster, transport, copies, traffic);
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
         routes = Stream.of(
-                        new IndexEndpoints(resolver, editor, lifecycle, schemas).routes(),
-                        new AliasEndpoints(resolver, editor).routes(),
+                        new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards).routes(),
+                        new AliasEndpoints(resolver, editor, wildcards).routes(),
+                        new SnapshotEndpoints(snapshots, resolver, editor, lifecycle, health, wildcards).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),
                         new HealthEndpoint(health).routes(),

@@ -9,23 +9,30 @@ import java.util.function.Predicate;
 
 /** Numbers one sender's batches. Each shard has its own count, so a stuck shard makes no other keep receipts. */
 final class Stamps {
-    private final long sender;
+    /** Each shard sees a sender of its own, since a restored shard has the receipts of the one that it came from. */
+    private long nextSender;
+
     private final Map<ShardId, Count> counts = new HashMap<>();
 
     private static final class Count {
         final TreeSet<Long> open = new TreeSet<>();
+        final long sender;
         long next;
+
+        Count(long sender) {
+            this.sender = sender;
+        }
     }
 
-    Stamps(long sender) {
-        this.sender = sender;
+    Stamps(long firstSender) {
+        this.nextSender = firstSender;
     }
 
     synchronized Stamp open(ShardId shard) {
-        Count count = counts.computeIfAbsent(shard, _ -> new Count());
+        Count count = counts.computeIfAbsent(shard, _ -> new Count(nextSender++));
         long number = count.next++;
         count.open.add(number);
-        return new Stamp(sender, number, count.open.first());
+        return new Stamp(count.sender, number, count.open.first());
     }
 
     synchronized void finish(ShardId shard, Stamp stamp) {

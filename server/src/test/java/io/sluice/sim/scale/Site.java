@@ -8,7 +8,8 @@ import io.sluice.sim.World;
 record Site(World world, Shape shape, SimBucket bucket, SimNetwork network, Cap cap, Figures figures) {
     static Site of(Shape shape, long seed) {
         World world = new World(seed);
-        return new Site(
-                world, shape, new SimBucket(), new SimNetwork(world), new Cap(world, shape.cap()), new Figures(world));
+        SimBucket bucket = new SimBucket();
+        bucket.addEmptyCatalog();
+        return new Site(world, shape, bucket, new SimNetwork(world), new Cap(world, shape.cap()), new Figures(world));
     }
 }

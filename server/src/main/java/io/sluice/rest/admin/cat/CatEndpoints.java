@@ -3,6 +3,7 @@ package io.sluice.rest.admin.cat;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
 import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -13,6 +14,7 @@ import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.health.Status;
 import io.sluice.rest.admin.indices.AliasChanges;
 import io.sluice.rest.admin.indices.CatalogEditor;
+import io.sluice.rest.admin.indices.SnapshotEndpoints;
 import io.sluice.security.Role;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +44,7 @@ public final class CatEndpoints {
                         .to(this::indices),
                 cat("count", "{index}").to(this::count),
                 cat("aliases", "{name}").params("expand_wildcards").to(this::aliases),
+                cat("snapshots", "{repository}").params("ignore_unavailable").to(this::snapshots),
                 cat("nodes").params("full_id").to(this::nodes),
                 cat("health")
                         .params("ts")
@@ -94,6 +97,14 @@ public final class CatEndpoints {
                                 .filter(row -> !activeOnly
                                         || !Long.valueOf(0).equals(row.status(row.shard()::checkpointsBehind)))
                                 .toList()));
+    }
+
+    private CompletableFuture<RestResponse> snapshots(RestRequest request) {
+        SnapshotEndpoints.requireRepository(request);
+        return new IndexResolver(catalogs)
+                .latest()
+                .thenApply(catalog ->
+                        SnapshotTable.SNAPSHOTS.render(request, catalog.holds().snapshots()));
     }
 
     private CompletableFuture<RestResponse> indices(RestRequest request) {

@@ -38,11 +38,15 @@ public record AliasChanges(List<Action> actions) {
 
     record RemoveIndex(IndexExpression indices) implements Action {}
 
-    static AliasChanges parse(ObjectNode body) {
+    static AliasChanges parse(ObjectNode body, WildcardDeletes wildcards) {
         JsonNode actions = Bodies.object(body, "aliases", "actions").path("actions");
         if (!actions.isArray() || actions.isEmpty()) throw SluiceException.illegalArgument("No action specified");
-        return new AliasChanges(
-                actions.valueStream().map(AliasChanges::parseAction).toList());
+        List<Action> parsed =
+                actions.valueStream().map(AliasChanges::parseAction).toList();
+        for (Action action : parsed) {
+            if (action instanceof RemoveIndex) wildcards.check(action.indices().parts(), "indices");
+        }
+        return new AliasChanges(parsed);
     }
 
     static AliasChanges forNewIndex(String index, ObjectNode aliases) {

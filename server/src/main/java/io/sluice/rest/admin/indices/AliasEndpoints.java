@@ -23,10 +23,12 @@ import java.util.concurrent.CompletableFuture;
 public final class AliasEndpoints {
     private final IndexResolver resolver;
     private final CatalogEditor editor;
+    private final WildcardDeletes wildcards;
 
-    public AliasEndpoints(IndexResolver resolver, CatalogEditor editor) {
+    public AliasEndpoints(IndexResolver resolver, CatalogEditor editor, WildcardDeletes wildcards) {
         this.resolver = resolver;
         this.editor = editor;
+        this.wildcards = wildcards;
     }
 
     public List<Route> routes() {
@@ -34,7 +36,7 @@ public final class AliasEndpoints {
                 changing("indices.update_aliases")
                         .on("POST", "/_aliases")
                         .body()
-                        .to(request -> editor.edit(request, AliasChanges.parse(request.json())::apply)),
+                        .to(request -> editor.edit(request, AliasChanges.parse(request.json(), wildcards)::apply)),
                 changing("indices.put_alias")
                         .on(
                                 "PUT POST",

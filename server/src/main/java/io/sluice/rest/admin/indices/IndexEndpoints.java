@@ -28,12 +28,19 @@ public final class IndexEndpoints {
     private final CatalogEditor editor;
     private final IndexLifecycle lifecycle;
     private final Schemas schemas;
+    private final WildcardDeletes wildcards;
 
-    public IndexEndpoints(IndexResolver resolver, CatalogEditor editor, IndexLifecycle lifecycle, Schemas schemas) {
+    public IndexEndpoints(
+            IndexResolver resolver,
+            CatalogEditor editor,
+            IndexLifecycle lifecycle,
+            Schemas schemas,
+            WildcardDeletes wildcards) {
         this.resolver = resolver;
         this.editor = editor;
         this.lifecycle = lifecycle;
         this.schemas = schemas;
+        this.wildcards = wildcards;
     }
 
     public List<Route> routes() {
@@ -102,6 +109,7 @@ public final class IndexEndpoints {
     private CompletableFuture<RestResponse> delete(RestRequest request) {
         IndexExpression expression =
                 IndexExpression.explicit(request).andClosed().withOptions(request);
+        wildcards.check(expression.parts(), "indices");
         return editor.edit(request, catalog -> {
             Catalog next = catalog;
             for (IndexMetadata index : expression.concreteIndices(catalog))

@@ -5,6 +5,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
+import io.sluice.id.Uuids;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexExpression;
@@ -15,13 +16,11 @@ import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.HealthWatch;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 
 /** Creates indices, on request or on a first write, and waits until they can be used. */
 public final class IndexLifecycle implements IndexCreator {
@@ -56,29 +55,32 @@ public final class IndexLifecycle implements IndexCreator {
         IndexMetadata index = IndexSettings.parse(body.path("settings"))
                 .newIndex(
                         name,
-                        newUuid(),
+                        Uuids.next(random),
                         System.currentTimeMillis(),
                         untyped(Bodies.anyObject(body.path("mappings"), "mappings")));
         AliasChanges aliases = AliasChanges.forNewIndex(name, Bodies.anyObject(body.path("aliases"), "aliases"));
         int needed = neededCopies(activeCopies, index);
         Predicate<ClusterHealth> enough =
                 now -> now.indices().size() == 1 && now.shards().allMatch(shard -> shard.active() >= needed);
-        UnaryOperator<Catalog> add = catalog -> {
-            Names.checkNewIndex(catalog, name);
-            checkRoom(catalog, index);
-            return aliases.apply(catalog.with(index));
-        };
-        return editor.store(add, storeTimeout).thenCompose(stored -> {
-            CompletableFuture<Boolean> acknowledged = editor.acknowledgment(stored, timeout);
-            if (needed == 0) return acknowledged.thenApply(known -> new Outcome(known, true));
-            // An index that is deleted meanwhile has nothing left to wait for.
-            return health.await(
-                            IndexExpression.lenient(List.of(name)),
-                            now -> now.indices().isEmpty()
-                                    || (enough.test(now) && now.count(Copy.State.INITIALIZING) == 0),
-                            timeout)
-                    .thenCombine(acknowledged, (last, known) -> new Outcome(known, enough.test(last)));
-        });
+        return editor.store(catalog -> add(catalog, index, aliases), storeTimeout)
+                .thenCompose(stored -> {
+                    CompletableFuture<Boolean> acknowledged = editor.acknowledgment(stored, timeout);
+                    if (needed == 0) return acknowledged.thenApply(known -> new Outcome(known, true));
+                    // An index that is deleted meanwhile has nothing left to wait for.
+                    return health.await(
+                                    IndexExpression.lenient(List.of(name)),
+                                    now -> now.indices().isEmpty()
+                                            || (enough.test(now) && now.count(Copy.State.INITIALIZING) == 0),
+                                    timeout)
+                            .thenCombine(acknowledged, (last, known) -> new Outcome(known, enough.test(last)));
+                });
+    }
+
+    /** The catalog with a new index and its aliases, or a 400 if a name is taken or there is no room. */
+    Catalog add(Catalog catalog, IndexMetadata index, AliasChanges aliases) {
+        Names.checkNewIndex(catalog, index.name());
+        checkRoom(catalog, index);
+        return aliases.apply(catalog.with(index));
     }
 
     @Override
@@ -130,13 +132,5 @@ public final class IndexLifecycle implements IndexCreator {
                     "this action would add [" + index.shards() + "] shards, but this cluster currently has [" + open
                             + "]/[" + limit + "] maximum shards open");
         }
-    }
-
-    private String newUuid() {
-        byte[] bytes = new byte[16];
-        random.nextBytes(bytes);
-        // Its first letter is then never a minus, which a shell tool would take for an option in a folder's name.
-        bytes[0] &= 0x7F;
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
     }
 }

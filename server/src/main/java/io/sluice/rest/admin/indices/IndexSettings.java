@@ -2,6 +2,7 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.catalog.IndexMetadata;
@@ -9,6 +10,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
+import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +66,16 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         SortedMap<String, JsonNode> kept = new TreeMap<>(values);
         kept.keySet().removeIf(name -> !test.test(PREFIX + name));
         return new IndexSettings(kept);
+    }
+
+    /** Requests the default for each setting that matches a pattern, unless this gives it a value. */
+    IndexSettings andDefaultsFor(IndexMetadata index, List<String> patterns) {
+        SortedMap<String, JsonNode> next = new TreeMap<>(values);
+        for (String name : of(index)
+                .filter(full -> Wildcards.matchesAny(patterns, full))
+                .values
+                .keySet()) next.putIfAbsent(name, NullNode.getInstance());
+        return new IndexSettings(next);
     }
 
     /** An index with these settings and no aliases. */

@@ -38,6 +38,13 @@ final class Names {
                     400, "invalid_alias_name_exception", "Invalid alias name [" + name + "], " + flaw);
     }
 
+    static void checkSnapshot(String name) {
+        String flaw = name.equals(name.toLowerCase(Locale.ROOT)) ? flaw(name) : "must be lowercase";
+        if (flaw != null)
+            throw new SluiceException(
+                    400, "invalid_snapshot_name_exception", "Invalid snapshot name [" + name + "], " + flaw);
+    }
+
     static boolean isAlias(Catalog catalog, String name) {
         return catalog.indices().values().stream()
                 .anyMatch(index -> index.aliases().has(name));

@@ -1,0 +1,91 @@
+package io.sluice.tool.copy;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Errand;
+import io.sluice.blob.Requests;
+import io.sluice.format.StoredFile;
+import io.sluice.runtime.Fibers;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
+
+/** Copies one object a part at a time. It appears only once the snapshot's files in it have passed their checksums. For fibers only. */
+final class ObjectCopy {
+    private static final int PART_BYTES = 16 << 20;
+
+    private final Fibers fibers;
+    private final Requests from;
+    private final Requests to;
+    private final String key;
+    private final Map<StoredFile, CRC32C> checksums = new LinkedHashMap<>();
+
+    ObjectCopy(Fibers fibers, Requests from, Requests to, String key, List<StoredFile> files) {
+        this.fibers = fibers;
+        this.from = from;
+        this.to = to;
+        this.key = key;
+        files.forEach(file -> checksums.put(file, new CRC32C()));
+    }
+
+    /** Returns the object's length. */
+    long run(LongConsumer onBytes) {
+        BlobStore.Start start = from.getStart(key, PART_BYTES);
+        if (start == null) throw new CorruptDataException(key + " is missing. Has the snapshot been deleted?");
+        if (start.length() > PART_BYTES) {
+            copyInParts(start, onBytes);
+        } else {
+            take(0, start.bytes());
+            requireIntact();
+            to.putWhole(key, BlobStore.Body.of(start.bytes()));
+            onBytes.accept(start.length());
+        }
+        return start.length();
+    }
+
+    private void copyInParts(BlobStore.Start start, LongConsumer onBytes) {
+        BlobStore.Upload upload = new BlobStore.Upload(key, to.send(errand(0), store -> store.startUpload(key)));
+        List<String> receipts = new ArrayList<>();
+        for (long offset = 0; offset < start.length(); offset += PART_BYTES) {
+            byte[] part = offset == 0
+                    ? start.bytes()
+                    : from.read(key, offset, (int) Math.min(PART_BYTES, start.length() - offset));
+            take(offset, part);
+            int number = receipts.size() + 1;
+            receipts.add(
+                    to.send(errand(part.length), store -> store.uploadPart(upload, number, BlobStore.Body.of(part))));
+            onBytes.accept(part.length);
+        }
+        requireIntact();
+        try {
+            to.send(errand(0), store -> store.completeUpload(upload, receipts));
+        } catch (BlobException e) {
+            // An upload that was completed by a try whose reply was lost is not found.
+            if (to.getStart(key, 1) == null) throw e;
+        }
+    }
+
+    private void take(long offset, byte[] part) {
+        fibers.perform(() -> checksums.forEach((file, checksum) -> {
+            long first = Math.max(offset, file.offset());
+            long end = Math.min(offset + part.length, file.extent().end());
+            if (first < end) checksum.update(part, (int) (first - offset), (int) (end - first));
+        }));
+    }
+
+    private void requireIntact() {
+        checksums.forEach((stored, checksum) -> {
+            if ((int) checksum.getValue() != stored.file().checksum())
+                throw new CorruptDataException(
+                        key + ": the file " + stored.file().name() + " fails its checksum");
+        });
+    }
+
+    private Errand errand(long bytes) {
+        return new Errand(Errand.Verb.UPLOAD, key, bytes);
+    }
+}

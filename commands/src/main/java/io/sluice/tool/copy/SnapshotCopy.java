@@ -1,0 +1,139 @@
+package io.sluice.tool.copy;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Requests;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.SnapshotEntry;
+import io.sluice.format.Keys;
+import io.sluice.format.Manifest;
+import io.sluice.format.StoredFile;
+import io.sluice.runtime.Fibers;
+import io.sluice.snapshot.SnapshotContent;
+import io.sluice.tool.Progress;
+import io.sluice.tool.Text;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+
+/**
+ * Copies a snapshot's objects under the keys that they have, and then lists the snapshot in the other bucket's catalog. An
+ * object appears whole or not at all, and a key is never used for other bytes, so whatever is there already is skipped. That
+ * resumes a copy, and makes that of a later snapshot incremental. For fibers only.
+ */
+record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Progress progress) {
+    private static final int MANIFESTS_AT_ONCE = 8;
+
+    record Result(int copied, long bytes, int skipped) {}
+
+    Result run(String name) {
+        SnapshotEntry entry = find(name);
+        SnapshotContent content = SnapshotContent.read(fibers, from, entry.uuid());
+        Set<String> present = presentObjects(entry);
+        SortedMap<String, List<StoredFile>> wanted = filesByKey(content);
+        List<String> lacking =
+                wanted.keySet().stream().filter(key -> !present.contains(key)).toList();
+        to.unfinishedUploads().stream()
+                .filter(upload -> wanted.containsKey(upload.key()))
+                .forEach(to::abort);
+
+        // An object may hold more than the snapshot's files, so this is a little low.
+        long total = lacking.stream()
+                .mapToLong(key -> wanted.getOrDefault(key, List.of()).stream()
+                        .mapToLong(file -> file.extent().end())
+                        .max()
+                        .orElse(0))
+                .sum();
+        AtomicLong done = new AtomicLong();
+        LongConsumer onBytes = bytes -> progress.show(
+                done.addAndGet(bytes), total, () -> Text.size(done.get()) + " of about " + Text.size(total));
+        fibers.map(
+                lacking,
+                streams,
+                key -> new ObjectCopy(fibers, from, to, key, wanted.getOrDefault(key, List.of())).run(onBytes));
+
+        to.putWhole(Keys.snapshot(entry.uuid()), BlobStore.Body.of(content.encode()));
+        list(entry, wanted.keySet());
+        return new Result(lacking.size(), done.get(), wanted.size() - lacking.size());
+    }
+
+    private SnapshotEntry find(String name) {
+        BlobStore.Blob catalog = from.get(Keys.CATALOG);
+        if (catalog == null) throw new IllegalStateException("the bucket to copy from holds no cluster");
+        SnapshotEntry entry = CatalogObject.decode(catalog.bytes())
+                .catalog()
+                .holds()
+                .snapshot(name)
+                .orElseThrow(() -> new IllegalStateException("there is no snapshot named [" + name + "]"));
+        if (entry.state() == SnapshotEntry.State.SUCCESS) return entry;
+        throw new IllegalStateException("the state of [" + name + "] is " + entry.state() + ", so it cannot be copied");
+    }
+
+    /** A cluster's cleanup could delete an object that was skipped here, so a bucket that one has used is refused. */
+    private Set<String> presentObjects(SnapshotEntry entry) {
+        List<String> keys = to.list("");
+        for (String key : keys) {
+            boolean copied =
+                    Keys.parseSegmentKey(key) != null || key.startsWith(Keys.SNAPSHOTS) || key.equals(Keys.CATALOG);
+            if (!copied) throw inUse("the object " + key);
+        }
+        BlobStore.Blob catalog = to.get(Keys.CATALOG);
+        if (catalog != null) withSnapshot(CatalogObject.decode(catalog.bytes()).catalog(), entry, Set.of());
+        return Set.copyOf(keys);
+    }
+
+    private SortedMap<String, List<StoredFile>> filesByKey(SnapshotContent content) {
+        SortedMap<String, List<StoredFile>> files = new TreeMap<>();
+        content.keys().forEach(key -> files.put(key, new ArrayList<>()));
+        for (Manifest manifest :
+                fibers.map(content.shards().toList(), MANIFESTS_AT_ONCE, shard -> shard.readManifest(from)))
+            manifest.files()
+                    .forEach(file -> files.computeIfAbsent(file.key(), _ -> new ArrayList<>())
+                            .add(file));
+        return files;
+    }
+
+    private void list(SnapshotEntry entry, Set<String> keys) {
+        while (true) {
+            BlobStore.Blob blob = to.get(Keys.CATALOG);
+            Catalog old = blob == null
+                    ? Catalog.empty(fibers.random())
+                    : CatalogObject.decode(blob.bytes()).catalog();
+            Catalog next = withSnapshot(old, entry, keys);
+            if (next.equals(old)) return;
+            BlobStore.Condition unchanged =
+                    blob == null ? BlobStore.Condition.ABSENT : new BlobStore.Condition.Matches(blob.etag());
+            to.write(
+                    Keys.CATALOG,
+                    CatalogObject.first(old)
+                            .next(next, fibers.random().nextLong())
+                            .encode(),
+                    unchanged);
+        }
+    }
+
+    /** The shards that the objects belong to count as deleted there, so that the objects go once nothing pins them. */
+    private static Catalog withSnapshot(Catalog catalog, SnapshotEntry entry, Set<String> keys) {
+        if (!catalog.indices().isEmpty())
+            throw inUse("the index " + catalog.indices().firstKey());
+        if (catalog.holds().lists(entry.uuid())) return catalog;
+        if (catalog.holds().snapshot(entry.name()).isPresent())
+            throw new IllegalStateException("the bucket to copy to has another snapshot named [" + entry.name() + "]");
+        return catalog.with(catalog.holds().with(entry))
+                .withUnwanted(keys.stream()
+                        .map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key))
+                                .shard())
+                        .toList());
+    }
+
+    private static IllegalStateException inUse(String sign) {
+        return new IllegalStateException(
+                "the bucket to copy to must be empty, or hold only copied snapshots, but it has " + Text.printable(sign)
+                        + ". A bucket on which a cluster has run takes no more copies.");
+    }
+}

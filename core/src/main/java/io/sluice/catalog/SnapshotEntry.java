@@ -1,0 +1,64 @@
+package io.sluice.catalog;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.id.ShardId;
+import java.util.List;
+
+/**
+ * A snapshot as the catalog lists it. What it holds is in an object of its own, since every change rewrites the catalog.
+ *
+ * @param indices their names
+ * @param metadata the user's own JSON object
+ * @param failure why it failed, or empty
+ */
+public record SnapshotEntry(
+        String name,
+        String uuid,
+        List<String> indices,
+        int shards,
+        String metadata,
+        long startMillis,
+        long endMillis,
+        State state,
+        String failure) {
+    public enum State {
+        IN_PROGRESS,
+        SUCCESS,
+        FAILED
+    }
+
+    public SnapshotEntry {
+        indices = List.copyOf(indices);
+        if (!ShardId.isUuid(uuid)) throw new CorruptDataException("a snapshot's uuid is not safe in a key");
+    }
+
+    /** Its shards succeed or fail together. */
+    public int shardsIf(State wanted) {
+        return state == wanted ? shards : 0;
+    }
+
+    SnapshotEntry ended(State outcome, String reason, long nowMillis) {
+        return new SnapshotEntry(
+                name, uuid, indices, shards, metadata, startMillis, Math.max(startMillis, nowMillis), outcome, reason);
+    }
+
+    static SnapshotEntry readFrom(Decoder in) {
+        return new SnapshotEntry(
+                in.string(),
+                in.string(),
+                in.strings(),
+                in.count(),
+                in.string(),
+                in.number(),
+                in.number(),
+                in.choice(State.values()),
+                in.string());
+    }
+
+    void writeTo(Encoder out) {
+        out.string(name).string(uuid).strings(indices).number(shards).string(metadata);
+        out.number(startMillis).number(endMillis).number(state.ordinal()).string(failure);
+    }
+}

@@ -1,0 +1,47 @@
+package io.sluice.snapshot;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.blob.Requests;
+import io.sluice.format.Extent;
+import io.sluice.format.Manifest;
+import io.sluice.format.Pointer;
+import io.sluice.format.StoredFile;
+import io.sluice.transport.Transport;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One shard of a snapshot: a checkpoint that uses no pack.
+ *
+ * @param keys every object that it uses, the one with its manifest included
+ */
+public record PinnedShard(Pointer checkpoint, List<String> keys) {
+    /** A snapshot's uuid and a shard, for its primary. The reply is an optional {@code PinnedShard}: none if it is not there. */
+    public static final Transport.Action PIN = new Transport.Action("snapshot.pin", Transport.Lane.CONTROL);
+
+    public static PinnedShard of(Manifest manifest, Pointer checkpoint) {
+        return new PinnedShard(
+                checkpoint,
+                Stream.concat(
+                                manifest.files().stream().map(StoredFile::key),
+                                Stream.of(checkpoint.slice().key()))
+                        .distinct()
+                        .toList());
+    }
+
+    /** For fibers only. */
+    public Manifest readManifest(Requests requests) {
+        Extent place = checkpoint.manifest();
+        return Manifest.decode(requests.read(place.key(), place.offset(), checkpoint.manifestLength()));
+    }
+
+    static PinnedShard readFrom(Decoder in) {
+        return new PinnedShard(Pointer.readFrom(in), in.strings());
+    }
+
+    public void writeTo(Encoder out) {
+        checkpoint.writeTo(out);
+        out.strings(keys);
+    }
+}

@@ -1,0 +1,51 @@
+package io.sluice.snapshot;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Requests;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.format.Envelope;
+import io.sluice.format.Keys;
+import io.sluice.runtime.Fibers;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a finished snapshot holds, as one immutable object. It has each index's whole definition, so it needs no other. */
+public record SnapshotContent(List<Index> indices) {
+    /** An index as it was, with its shards in order. */
+    public record Index(IndexMetadata metadata, List<PinnedShard> shards) {
+        public Index {
+            if (shards.size() != metadata.shards())
+                throw new CorruptDataException(
+                        "a snapshot has " + shards.size() + " of an index's " + metadata.shards() + " shards");
+        }
+    }
+
+    public Stream<PinnedShard> shards() {
+        return indices.stream().flatMap(index -> index.shards().stream());
+    }
+
+    public Stream<String> keys() {
+        return shards().flatMap(shard -> shard.keys().stream());
+    }
+
+    /** For fibers only. */
+    public static SnapshotContent read(Fibers fibers, Requests requests, String uuid) {
+        BlobStore.Blob blob = requests.get(Keys.snapshot(uuid));
+        if (blob == null) throw new CorruptDataException(Keys.snapshot(uuid) + " is missing from the bucket");
+        return fibers.call(() -> decode(blob.bytes()));
+    }
+
+    public byte[] encode() {
+        return Envelope.SNAPSHOT.wrap(out -> out.list(indices, (index, _) -> {
+            index.metadata().writeTo(out);
+            out.list(index.shards(), PinnedShard::writeTo);
+        }));
+    }
+
+    public static SnapshotContent decode(byte[] bytes) {
+        Decoder in = Envelope.SNAPSHOT.unwrap(bytes);
+        return new SnapshotContent(in.list(_ -> new Index(IndexMetadata.readFrom(in), in.list(PinnedShard::readFrom))));
+    }
+}

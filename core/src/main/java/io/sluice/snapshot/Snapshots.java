@@ -1,0 +1,225 @@
+package io.sluice.snapshot;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Holds;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.SnapshotEntry;
+import io.sluice.cluster.ClusterView;
+import io.sluice.error.SluiceException;
+import io.sluice.format.Keys;
+import io.sluice.runtime.Chore;
+import io.sluice.runtime.Fibers;
+import io.sluice.transport.Transport;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes, restores and cleans up after snapshots. Any thread may call it, and no call blocks, unless it says otherwise. */
+public final class Snapshots {
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
+    /** The catalog lists them all, and a node that cleans up keeps 8 bytes for each object of each. */
+    private static final int MAX_SNAPSHOTS = 500;
+
+    private static final long STORE_PATIENCE_MILLIS = 30_000;
+    private static final long ORPHANS_EVERY_MILLIS = 5_000;
+
+    private final Fibers fibers;
+    private final Bucket bucket;
+    private final CatalogService catalogs;
+    private final Transport transport;
+    private final ClusterView cluster;
+    private final Jobs jobs;
+
+    /** The first completes once the catalog lists the snapshot, and the second once it has succeeded or failed. */
+    public record Taking(CompletableFuture<Void> listed, CompletableFuture<SnapshotEntry> ended) {}
+
+    /** An index of a snapshot, and the new index that it is to become. */
+    public record Restored(SnapshotContent.Index source, IndexMetadata index) {}
+
+    public Snapshots(Fibers fibers, Bucket bucket, CatalogService catalogs, Transport transport, ClusterView cluster) {
+        this.fibers = fibers;
+        this.bucket = bucket;
+        this.catalogs = catalogs;
+        this.transport = transport;
+        this.cluster = cluster;
+        this.jobs = new Jobs(fibers, catalogs, transport, cluster.localNode());
+    }
+
+    /** Takes a snapshot of the indices that the function chooses. It has every write acknowledged before this call. */
+    public Taking take(String name, Function<Catalog, List<IndexMetadata>> choice, String metadata) {
+        CompletableFuture<Void> listed = new CompletableFuture<>();
+        CompletableFuture<SnapshotEntry> ended = offFiber(() -> take(name, choice, metadata, listed));
+        return new Taking(
+                listed.applyToEitherAsync(ended.thenAccept(_ -> {}), Function.identity(), fibers::offload), ended);
+    }
+
+    private SnapshotEntry take(
+            String name,
+            Function<Catalog, List<IndexMetadata>> choice,
+            String metadata,
+            CompletableFuture<Void> listed) {
+        Holds.Job job = jobs.newJob(List.of());
+        long now = fibers.wallMillis();
+        List<IndexMetadata> indices = new CopyOnWriteArrayList<>();
+        UnaryOperator<Catalog> start = catalog -> {
+            requireRoom(catalog, name);
+            indices.clear();
+            indices.addAll(choice.apply(catalog));
+            List<String> names = indices.stream().map(IndexMetadata::name).toList();
+            int shards = indices.stream().mapToInt(IndexMetadata::shards).sum();
+            return catalog.with(catalog.holds()
+                    .with(new SnapshotEntry(
+                            name, job.id(), names, shards, metadata, now, 0, SnapshotEntry.State.IN_PROGRESS, "")));
+        };
+        RuntimeException failure = missing(name);
+        try {
+            jobs.run(job, start, () -> {
+                listed.complete(null);
+                store(job, indices);
+                return UnaryOperator.identity();
+            });
+        } catch (RuntimeException e) {
+            failure = e;
+        }
+        SnapshotEntry entry = catalogs.current().holds().snapshot(name).orElse(null);
+        if (entry != null && entry.uuid().equals(job.id()) && entry.state() != SnapshotEntry.State.IN_PROGRESS)
+            return entry;
+        throw listed.isDone() && !catalogs.current().holds().lists(job.id()) ? missing(name) : explain(failure);
+    }
+
+    private void store(Holds.Job job, List<IndexMetadata> indices) {
+        Map<String, List<PinnedShard>> pinned =
+                new Pinning(fibers, transport, cluster, job.id(), () -> jobs.isListed(job)).pin(indices);
+        // Read after the checkpoints were made, so that each mapping has every field that they use.
+        Catalog latest = fibers.await(catalogs.refresh());
+        Jobs.requireListed(latest, job);
+        SnapshotContent content = new SnapshotContent(indices.stream()
+                .map(index -> new SnapshotContent.Index(
+                        Objects.requireNonNull(latest.byUuid(index.uuid())),
+                        Objects.requireNonNull(pinned.get(index.uuid()))))
+                .toList());
+        bucket.requests(Priority.URGENT, () -> jobs.isListed(job))
+                .putWhole(Keys.snapshot(job.id()), BlobStore.Body.of(fibers.call(content::encode)));
+    }
+
+    private static void requireRoom(Catalog catalog, String name) {
+        if (catalog.holds().snapshot(name).isPresent())
+            throw new SluiceException(
+                    400, "invalid_snapshot_name_exception", "a snapshot named [" + name + "] already exists");
+        if (catalog.holds().snapshots().size() >= MAX_SNAPSHOTS)
+            throw SluiceException.illegalArgument(
+                    "the bucket has " + MAX_SNAPSHOTS + " snapshots, which is the limit. Delete one first.");
+    }
+
+    /** What a snapshot that has succeeded holds. */
+    public CompletableFuture<SnapshotContent> read(SnapshotEntry entry) {
+        return offFiber(() -> {
+            long deadline = fibers.millis() + STORE_PATIENCE_MILLIS;
+            return SnapshotContent.read(
+                    fibers, bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline), entry.uuid());
+        });
+    }
+
+    /**
+     * Completes once the new indices are in the catalog, all or none.
+     *
+     * @param add adds them to a catalog, or throws if it cannot take them
+     */
+    public CompletableFuture<Boolean> restore(SnapshotEntry from, List<Restored> indices, UnaryOperator<Catalog> add) {
+        UnaryOperator<Catalog> checked = catalog -> {
+            if (!catalog.holds().lists(from.uuid())) throw missing(from.name());
+            return add.apply(catalog);
+        };
+        return offFiber(() -> {
+            Holds.Job job = jobs.newJob(indices.stream()
+                    .flatMap(restored -> restored.index().shardIds().stream())
+                    .toList());
+            UnaryOperator<Catalog> trial = catalog -> {
+                var _ = checked.apply(catalog);
+                return catalog;
+            };
+            jobs.run(job, trial, () -> {
+                Restoration restoration =
+                        new Restoration(fibers, bucket.requests(Priority.URGENT, () -> jobs.isListed(job)));
+                List<Holds.Loan> loans = indices.stream()
+                        .map(restored -> restoration.prepare(restored.source(), restored.index()))
+                        .toList();
+                return catalog -> {
+                    Catalog next = checked.apply(catalog);
+                    for (Holds.Loan loan : loans) next = next.with(next.holds().with(loan));
+                    return next;
+                };
+            });
+            return true;
+        });
+    }
+
+    /** The fiber that, while this node is the controller, gives up jobs whose nodes have died, and cleans up. */
+    public void tend(BooleanSupplier isController, long graceMillis) {
+        Chore sweeping = new Chore(fibers, 0);
+        for (long sweptAt = fibers.millis(); ; ) {
+            fibers.sleep(ORPHANS_EVERY_MILLIS);
+            if (!isController.getAsBoolean()) continue;
+            jobs.endOrphans();
+            if (fibers.millis() - sweptAt < graceMillis) continue;
+            sweptAt = fibers.millis();
+            sweeping.run(this::sweep);
+        }
+    }
+
+    /** Deletes the objects of snapshots that are no longer listed. Each was listed before its object was written. */
+    private void sweep() {
+        Requests requests = bucket.requests(Priority.CLEANUP, () -> true);
+        try {
+            List<String> unlisted = unlisted(requests.list(Keys.SNAPSHOTS), catalogs.current());
+            if (!unlisted.isEmpty()) requests.delete(unlisted(unlisted, fibers.await(catalogs.refresh())));
+        } catch (CorruptDataException | BlobException | SluiceException e) {
+            LOG.warn("the cleanup of snapshots stopped early: {}", e.getMessage());
+        }
+    }
+
+    private static List<String> unlisted(List<String> keys, Catalog catalog) {
+        return keys.stream()
+                .filter(key -> !catalog.holds().lists(key.substring(Keys.SNAPSHOTS.length())))
+                .toList();
+    }
+
+    public static SluiceException missing(String name) {
+        return new SluiceException(404, "snapshot_missing_exception", "[bucket:" + name + "] is missing");
+    }
+
+    private static RuntimeException explain(RuntimeException failure) {
+        if (failure instanceof SluiceException) return failure;
+        if (failure instanceof CancellationException)
+            return new SluiceException(503, "snapshot_exception", "the blob store or this node did not answer in time");
+        return new SluiceException(500, "snapshot_exception", String.valueOf(failure.getMessage()));
+    }
+
+    /** What callers do next may take long, and must not hold up the protocol. */
+    private <T> CompletableFuture<T> offFiber(Supplier<T> body) {
+        return fibers.supply(() -> {
+                    try {
+                        return body.get();
+                    } catch (RuntimeException e) {
+                        throw explain(e);
+                    }
+                })
+                .whenCompleteAsync((_, _) -> {}, fibers::offload);
+    }
+}

@@ -1,0 +1,246 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.Holds;
+import io.sluice.catalog.SnapshotEntry;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.health.ClusterHealth;
+import io.sluice.rest.admin.health.Copy;
+import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.security.Role;
+import io.sluice.snapshot.Snapshots;
+import io.sluice.source.Wildcards;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** The {@code _snapshot} API, with the one repository that there is: the cluster's own bucket. */
+public record SnapshotEndpoints(
+        Snapshots snapshots,
+        IndexResolver resolver,
+        CatalogEditor editor,
+        IndexLifecycle lifecycle,
+        HealthWatch health,
+        WildcardDeletes wildcards) {
+    private static final String REPOSITORY = "bucket";
+    private static final int MAX_METADATA_BYTES = 1024;
+    /** A restored shard serves once it is downloaded, which can take hours. */
+    private static final Duration LONGEST_WAIT = Duration.ofDays(1);
+
+    public List<Route> routes() {
+        String one = "/_snapshot/{repository}/{snapshot}";
+        return List.of(
+                route("get_repository", Role.READ)
+                        .on("GET", "/_snapshot", "/_snapshot/{repository}")
+                        .params("local")
+                        .to(SnapshotEndpoints::repository),
+                route("create_repository", Role.ADMIN)
+                        .on("PUT POST DELETE", "/_snapshot/{repository}")
+                        .params("verify")
+                        .body()
+                        .to(_ -> {
+                            throw SluiceException.illegalArgument(
+                                    "the only repository is [" + REPOSITORY
+                                            + "], which is built in. To keep a snapshot elsewhere, use the command sluice copy-snapshot.");
+                        }),
+                route("create", Role.ADMIN)
+                        .on("PUT POST", one)
+                        .params("wait_for_completion")
+                        .body()
+                        .to(this::create),
+                route("get", Role.READ)
+                        .on("GET", one)
+                        .params("ignore_unavailable", "verbose")
+                        .to(this::get),
+                route("delete", Role.ADMIN).on("DELETE", one).to(this::delete),
+                route("restore", Role.ADMIN)
+                        .on("POST", one + "/_restore")
+                        .params("wait_for_completion")
+                        .body()
+                        .to(this::restore));
+    }
+
+    private static Route.Builder route(String name, Role role) {
+        return Route.named("snapshot." + name, role).params(CatalogEditor.TIMEOUTS);
+    }
+
+    /** Throws a 404 for any other name or pattern. */
+    public static void requireRepository(RestRequest request) {
+        for (String name : request.list("repository")) {
+            if (name.equals("_all") || Wildcards.matches(name, REPOSITORY)) continue;
+            throw new SluiceException(
+                    404,
+                    "repository_missing_exception",
+                    "[" + name + "] missing. The only repository is [" + REPOSITORY + "].");
+        }
+    }
+
+    private static CompletableFuture<RestResponse> repository(RestRequest request) {
+        requireRepository(request);
+        ObjectNode answer = Json.object();
+        answer.putObject(REPOSITORY).put("type", REPOSITORY).putObject("settings");
+        return CompletableFuture.completedFuture(RestResponse.ok(answer));
+    }
+
+    private CompletableFuture<RestResponse> create(RestRequest request) {
+        requireRepository(request);
+        String name = request.required("snapshot");
+        Names.checkSnapshot(name);
+        ObjectNode body = SnapshotBodies.check(request.json(), "snapshot", "metadata");
+        ObjectNode metadata = Bodies.anyObject(body.path("metadata"), "metadata");
+        if (Json.toBytes(metadata).length > MAX_METADATA_BYTES)
+            throw SluiceException.illegalArgument("[metadata] may have at most " + MAX_METADATA_BYTES + " bytes");
+        boolean waits = request.flag("wait_for_completion", false);
+        Snapshots.Taking taking = snapshots.take(name, SnapshotBodies.indices(body)::indices, metadata.toString());
+        if (!waits) return taking.listed().thenApply(_ -> accepted());
+        return taking.ended().thenApply(entry -> {
+            // A backup script that looks only at the status must not take a failure for a success.
+            if (entry.state() == SnapshotEntry.State.FAILED)
+                throw new SluiceException(
+                        503, "snapshot_exception", "the snapshot [" + name + "] failed: " + entry.failure());
+            return RestResponse.ok(Json.object().set("snapshot", describe(entry)));
+        });
+    }
+
+    private CompletableFuture<RestResponse> get(RestRequest request) {
+        requireRepository(request);
+        boolean lenient = request.flag("ignore_unavailable", false);
+        request.flag("verbose", true);
+        return resolver.latest().thenApply(catalog -> {
+            ObjectNode answer = Json.object();
+            ArrayNode list = answer.putArray("snapshots");
+            matching(catalog, request.list("snapshot"), lenient).forEach(entry -> list.add(describe(entry)));
+            return RestResponse.ok(answer);
+        });
+    }
+
+    private CompletableFuture<RestResponse> delete(RestRequest request) {
+        requireRepository(request);
+        List<String> names = request.list("snapshot");
+        wildcards.check(names, "snapshots");
+        return editor.edit(request, catalog -> {
+            Holds holds = catalog.holds();
+            for (SnapshotEntry entry : matching(catalog, names, false)) holds = holds.without(entry);
+            return catalog.with(holds);
+        });
+    }
+
+    private CompletableFuture<RestResponse> restore(RestRequest request) {
+        requireRepository(request);
+        String name = request.required("snapshot");
+        RestoreRequest restore = new RestoreRequest(request.json());
+        boolean waits = request.flag("wait_for_completion", false);
+        return resolver.latest()
+                .thenCompose(catalog -> restore(restorable(catalog, name), restore))
+                .thenCompose(
+                        indices -> waits ? awaitCopies(name, indices) : CompletableFuture.completedFuture(accepted()));
+    }
+
+    private CompletableFuture<List<String>> restore(SnapshotEntry entry, RestoreRequest restore) {
+        return snapshots.read(entry).thenCompose(content -> {
+            List<Snapshots.Restored> indices = restore.choose(content, System.currentTimeMillis());
+            UnaryOperator<Catalog> add = catalog -> {
+                Catalog next = catalog;
+                for (Snapshots.Restored restored : indices) {
+                    String name = restored.index().name();
+                    if (next.indices().containsKey(name)) {
+                        throw new SluiceException(
+                                400,
+                                "snapshot_restore_exception",
+                                "cannot restore the index [" + name
+                                        + "], since one of that name exists. Delete it, or give rename_pattern and rename_replacement.");
+                    }
+                    next = lifecycle.add(
+                            next,
+                            restored.index(),
+                            AliasChanges.forNewIndex(name, restored.index().aliases()));
+                }
+                return next;
+            };
+            return snapshots
+                    .restore(entry, indices, add)
+                    .thenApply(_ -> indices.stream()
+                            .map(restored -> restored.index().name())
+                            .toList());
+        });
+    }
+
+    /** As for a new index, it also waits for every replica that has a node, so that the first search finds them. */
+    private CompletableFuture<RestResponse> awaitCopies(String snapshot, List<String> indices) {
+        Predicate<ClusterHealth> done =
+                now -> now.activePrimaries() == now.shards().count() && now.count(Copy.State.INITIALIZING) == 0;
+        // No names would mean every index.
+        IndexExpression restored = IndexExpression.lenient(indices.isEmpty() ? List.of("*", "-*") : indices);
+        return health.await(restored, done, LONGEST_WAIT).thenApply(last -> {
+            ObjectNode answer = Json.object();
+            ObjectNode info = answer.putObject("snapshot").put("snapshot", snapshot);
+            indices.forEach(info.putArray("indices")::add);
+            long total = last.shards().count();
+            info.putObject("shards")
+                    .put("total", total)
+                    .put("failed", total - last.activePrimaries())
+                    .put("successful", last.activePrimaries());
+            return RestResponse.ok(answer);
+        });
+    }
+
+    private static SnapshotEntry restorable(Catalog catalog, String name) {
+        SnapshotEntry entry = catalog.holds().snapshot(name).orElseThrow(() -> Snapshots.missing(name));
+        if (entry.state() == SnapshotEntry.State.SUCCESS) return entry;
+        throw new SluiceException(
+                400, "snapshot_restore_exception", "cannot restore [" + name + "], whose state is " + entry.state());
+    }
+
+    private static List<SnapshotEntry> matching(Catalog catalog, List<String> names, boolean lenient) {
+        for (String name : names) {
+            boolean plain = !name.equals("_all") && !name.equals("_current") && !Wildcards.isPattern(name);
+            if (plain && !lenient && catalog.holds().snapshot(name).isEmpty()) throw Snapshots.missing(name);
+        }
+        return catalog.holds().snapshots().stream()
+                .filter(entry -> names.contains("_all")
+                        || (names.contains("_current") && entry.state() == SnapshotEntry.State.IN_PROGRESS)
+                        || Wildcards.matchesAny(names, entry.name()))
+                .toList();
+    }
+
+    private static ObjectNode describe(SnapshotEntry entry) {
+        ObjectNode json = Json.object().put("snapshot", entry.name()).put("uuid", entry.uuid());
+        entry.indices().forEach(json.putArray("indices")::add);
+        json.putArray("data_streams");
+        json.put("include_global_state", false);
+        JsonNode metadata = Json.parse(entry.metadata().getBytes(StandardCharsets.UTF_8));
+        if (!metadata.isEmpty()) json.set("metadata", metadata);
+        json.put("state", entry.state().name());
+        if (!entry.failure().isEmpty()) json.put("reason", entry.failure());
+        json.put("start_time", Instant.ofEpochMilli(entry.startMillis()).toString())
+                .put("start_time_in_millis", entry.startMillis());
+        if (entry.state() != SnapshotEntry.State.IN_PROGRESS) {
+            json.put("end_time", Instant.ofEpochMilli(entry.endMillis()).toString())
+                    .put("end_time_in_millis", entry.endMillis())
+                    .put("duration_in_millis", entry.endMillis() - entry.startMillis());
+        }
+        json.putArray("failures");
+        json.putObject("shards")
+                .put("total", entry.shards())
+                .put("failed", entry.shardsIf(SnapshotEntry.State.FAILED))
+                .put("successful", entry.shardsIf(SnapshotEntry.State.SUCCESS));
+        return json;
+    }
+
+    private static RestResponse accepted() {
+        return RestResponse.ok(Json.object().put("accepted", true));
+    }
+}
