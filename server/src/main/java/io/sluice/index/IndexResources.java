@@ -25,6 +25,7 @@ public final class IndexResources implements AutoCloseable {
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(daemons("file-watch"));
     private final ScheduledExecutorService scrubber = Executors.newSingleThreadScheduledExecutor(daemons("file-scrub"));
     private final ExecutorService releaser;
+    private final ExecutorService pager = Executors.newSingleThreadExecutor(daemons("page-in"));
     private final DiskRoom room = new DiskRoom();
     private final Set<FileAudit> audits = ConcurrentHashMap.newKeySet();
 
@@ -70,6 +71,10 @@ public final class IndexResources implements AutoCloseable {
         return mergeLanes;
     }
 
+    Executor pager() {
+        return pager;
+    }
+
     public DiskRoom room() {
         return room;
     }
@@ -88,6 +93,7 @@ public final class IndexResources implements AutoCloseable {
     public void close() {
         watcher.shutdown();
         scrubber.shutdown();
+        pager.shutdown();
         releaser.shutdown();
     }
 

@@ -170,6 +170,7 @@ public final class LuceneStorage implements ShardStorage {
 
     @Override
     public void serve(CheckpointId id, Snapshot snapshot) throws IOException {
+        if (current == null) pageInLargeSegments(snapshot);
         synchronized (swapLock) {
             boolean restores = current == null && id.equals(lastServed);
             if (!id.isAfter(lastServed) && !restores) {
@@ -180,6 +181,26 @@ public final class LuceneStorage implements ShardStorage {
             viewsInUse.add(next);
             lastServed = id;
             swap(next);
+        }
+    }
+
+    /**
+     * A large shard's download pushes its own start out of memory, and a reboot all of it. Little time is added to a download,
+     * but a restart is in a hurry, so what it found on the disk is paged in while it serves.
+     */
+    private void pageInLargeSegments(Snapshot snapshot) throws IOException {
+        for (IndexFile file : snapshot.files()) {
+            if (!file.name().endsWith(SegmentFiles.DATA) || file.length() < resources.limits().recordedFileBytes()) continue;
+            Runnable pageIn = () -> {
+                try {
+                    cores.pageIn(IndexFileNames.parseSegmentName(file.name()));
+                } catch (IOException | RuntimeException e) {
+                    // It is gone, or whoever reads it next reports the damage.
+                    LOG.debug("cannot page in {}", file.name(), e);
+                }
+            };
+            if (folder.require(file.name()).wasDownloaded()) pageIn.run();
+            else resources.pager().execute(pageIn);
         }
     }
 

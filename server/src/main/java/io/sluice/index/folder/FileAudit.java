@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.apache.lucene.util.IOBooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +33,7 @@ public final class FileAudit {
         for (WholeFile file : folder.wholeFiles()) {
             if (SegmentFiles.isCheckedOnEveryRead(file.file.name())) continue;
             try {
-                if (!FileStamp.of(file.path).equals(file.stamp)) verify(file, Duration.ZERO);
+                if (!FileStamp.of(file.path).equals(file.stamp)) verify(file, () -> WholeFile.matches(file.path, file.file));
             } catch (IOException e) {
                 reportDamage(file, e);
             }
@@ -42,7 +43,7 @@ public final class FileAudit {
     public void scrub() {
         for (WholeFile file : folder.wholeFiles()) {
             try {
-                if (file.needsChecksum) verify(file, SCRUB_PAUSE);
+                if (file.needsChecksum) verify(file, () -> WholeFile.matchesOnDisk(file.path, file.file, _ -> LockSupport.parkNanos(SCRUB_PAUSE.toNanos())));
             } catch (IOException e) {
                 reportDamage(file, e);
             }
@@ -59,10 +60,10 @@ public final class FileAudit {
     }
 
     /** Checks a file now, and throws if it is damaged. */
-    private void verify(WholeFile file, Duration pause) throws IOException {
+    private void verify(WholeFile file, IOBooleanSupplier matches) throws IOException {
         file.needsChecksum = false;
         FileStamp stamp = FileStamp.of(file.path);
-        if (!WholeFile.matches(file.path, file.file, _ -> LockSupport.parkNanos(pause.toNanos())))
+        if (!matches.get())
             throw new IOException("wrong length or checksum");
         if (!stamp.equals(file.stamp)) file.recorded = false;
         file.stamp = stamp;

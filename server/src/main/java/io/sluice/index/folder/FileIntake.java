@@ -153,6 +153,7 @@ public final class FileIntake {
         private final FileChannel channel;
         private final IndexFile file;
         private final List<StripeProgress> progress;
+        private final WriteBack writeBack = new WriteBack();
         private boolean closed;
 
         Receiving(FileChannel channel, IndexFile file, List<StripeProgress> progress) throws IOException {
@@ -184,7 +185,7 @@ public final class FileIntake {
                     throw new CorruptDataException("expected " + file + " but received " + received);
                 }
                 if (progress.size() > 1) Files.deleteIfExists(StripeProgress.recordOf(folder.pathOf(file.name())));
-                folder.markWhole(file);
+                folder.markWhole(file).downloaded = true;
                 folder.keep(file.name());
             } finally {
                 release(file.name());
@@ -229,6 +230,7 @@ public final class FileIntake {
                 FileWrites.writeFully(channel, position, bytes, offset, length);
                 stripe.add(bytes, offset, length);
                 if (position / RECORD_EVERY_BYTES != stripe.position() / RECORD_EVERY_BYTES) record();
+                writeBack.onWritten(channel, length);
             }
         }
     }

@@ -8,18 +8,14 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.NoLockFactory;
-import org.apache.lucene.store.PreloadHint;
 
 /** Lucene's read-only view of a shard's whole files. */
 public class FolderDirectory extends BaseDirectory {
     public final ShardFolder folder;
-    private final boolean pageIn;
 
-    /** @param pageIn whether opening a segment touches all its pages, so that its first searches meet no faults */
-    public FolderDirectory(ShardFolder folder, boolean pageIn) {
+    public FolderDirectory(ShardFolder folder) {
         super(NoLockFactory.INSTANCE);
         this.folder = folder;
-        this.pageIn = pageIn;
     }
 
     @Override
@@ -37,8 +33,7 @@ public class FolderDirectory extends BaseDirectory {
 
     @Override
     public IndexInput openInput(String name, IOContext context) throws IOException {
-        boolean preload = pageIn && name.endsWith(SegmentFiles.DATA);
-        return folder.openForSearches(name, preload ? context.withHints(PreloadHint.INSTANCE) : context);
+        return folder.openForSearches(name, context);
     }
 
     @Override

@@ -55,10 +55,8 @@ public final class ShardFolder {
         this.path = path;
         this.releaser = releaser;
         this.mapped = new MMapDirectory(path, NoLockFactory.INSTANCE);
-        mapped.setPreload(MMapDirectory.PRELOAD_HINT);
         mapped.setGroupingFunction(this::mappingGroup);
         this.mappedForSearches = new MMapDirectory(path, NoLockFactory.INSTANCE);
-        mappedForSearches.setPreload(MMapDirectory.PRELOAD_HINT);
         mappedForSearches.setGroupingFunction(MMapDirectory.NO_GROUPING);
         mappedForSearches.setReadAdvice(MMapDirectory.ADVISE_BY_CONTEXT);
         Set<String> names = Set.of(mapped.listAll());
@@ -93,6 +91,10 @@ public final class ShardFolder {
 
     long totalBytes() {
         return path.toFile().getTotalSpace();
+    }
+
+    Path path() {
+        return path;
     }
 
     Path pathOf(String name) {

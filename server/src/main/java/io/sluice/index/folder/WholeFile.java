@@ -6,8 +6,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
+import org.apache.lucene.misc.store.DirectIODirectory;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.NIOFSDirectory;
+import org.apache.lucene.store.NoLockFactory;
 
 /** A local file that has the bytes its {@link IndexFile} describes, and what the audit still owes it. */
 public final class WholeFile {
@@ -20,11 +28,16 @@ public final class WholeFile {
 
     volatile boolean recorded;
     volatile boolean needsChecksum;
+    volatile boolean downloaded;
 
     WholeFile(IndexFile file, Path path, FileStamp stamp) {
         this.file = file;
         this.path = path;
         this.stamp = stamp;
+    }
+
+    public boolean wasDownloaded() {
+        return downloaded;
     }
 
     /** Reads the whole file. */
@@ -40,6 +53,25 @@ public final class WholeFile {
         }
     }
 
+    /** The same, past the page cache: that pushes out nothing that searches use, and checks the disk and not its copy in memory. */
+    static boolean matchesOnDisk(Path path, IndexFile file, IntConsumer onRead) throws IOException {
+        try (Directory folder = new UncachedDirectory(Objects.requireNonNull(path.getParent()));
+                IndexInput in = folder.openInput(file.name(), IOContext.READONCE)) {
+            CRC32C checksum = new CRC32C();
+            byte[] buffer = new byte[CHECKSUM_BUFFER_BYTES];
+            for (long left = in.length(); left > 0; left -= buffer.length) {
+                int count = (int) Math.min(left, buffer.length);
+                in.readBytes(buffer, 0, count);
+                checksum.update(buffer, 0, count);
+                onRead.accept(count);
+            }
+            return in.length() == file.length() && (int) checksum.getValue() == file.checksum();
+        } catch (IOException | UnsupportedOperationException _) {
+            // Not every file system can, so the usual way has the last word.
+            return matches(path, file, onRead);
+        }
+    }
+
     /** The running checksum of a range of a file. */
     static CRC32C checksumOf(FileChannel channel, long start, long end, IntConsumer onRead) throws IOException {
         CRC32C checksum = new CRC32C();
@@ -51,5 +83,16 @@ public final class WholeFile {
             onRead.accept(buffer.limit());
         }
         return checksum;
+    }
+
+    private static final class UncachedDirectory extends DirectIODirectory {
+        UncachedDirectory(Path folder) throws IOException {
+            super(new NIOFSDirectory(folder, NoLockFactory.INSTANCE), CHECKSUM_BUFFER_BYTES, 0);
+        }
+
+        @Override
+        protected boolean useDirectIO(String name, IOContext context, OptionalLong fileLength) {
+            return true;
+        }
     }
 }

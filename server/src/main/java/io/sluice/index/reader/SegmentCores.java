@@ -2,6 +2,7 @@ package io.sluice.index.reader;
 
 import io.sluice.index.codec.NamedSegmentInfos;
 import io.sluice.index.folder.FolderDirectory;
+import io.sluice.index.folder.SearchedParts;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.ShardFolder;
 import java.io.IOException;
@@ -28,14 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentCores {
     private final Directory directory;
-    private final Directory pagingDirectory;
+    private final ShardFolder folder;
     private final Map<String, SegmentReader> known = new HashMap<>();
     private final Map<String, SegmentReader> warmed = new HashMap<>();
     private boolean closed;
 
     public SegmentCores(ShardFolder folder) {
-        this.directory = new FolderDirectory(folder, false);
-        this.pagingDirectory = new FolderDirectory(folder, true);
+        this.directory = new FolderDirectory(folder);
+        this.folder = folder;
     }
 
     /** Reads a segment's description. Its id is in the file's header, which the file's checksum vouches for. */
@@ -57,15 +58,11 @@ public final class SegmentCores {
 
     /** The caller gives the reference back with {@code decRef}. */
     SegmentReader acquire(String segment) throws IOException {
-        return acquire(segment, directory);
-    }
-
-    private SegmentReader acquire(String segment, Directory from) throws IOException {
         SegmentReader shared = tryShare(segment);
         if (shared != null) return shared;
         SegmentInfos alone = new SegmentInfos(ReaderState.LUCENE_MAJOR);
-        alone.add(new SegmentCommitInfo(readInfo(from, segment), 0, 0, -1, -1, -1, null));
-        try (DirectoryReader parent = StandardDirectoryReader.open(from, alone, List.of(), null, null)) {
+        alone.add(new SegmentCommitInfo(readInfo(directory, segment), 0, 0, -1, -1, -1, null));
+        try (DirectoryReader parent = StandardDirectoryReader.open(directory, alone, List.of(), null, null)) {
             SegmentReader opened = (SegmentReader) parent.leaves().getFirst().reader();
             opened.incRef();
             offer(List.of(opened));
@@ -84,8 +81,14 @@ public final class SegmentCores {
         for (SegmentReader reader : readers) known.putIfAbsent(reader.getSegmentName(), reader);
     }
 
+    /** See {@link SearchedParts}. */
+    public long pageIn(String segment) throws IOException {
+        return SearchedParts.pageIn(folder, readInfo(directory, segment));
+    }
+
     public void warm(String segment) throws IOException {
-        SegmentReader reader = acquire(segment, pagingDirectory);
+        pageIn(segment);
+        SegmentReader reader = acquire(segment);
         if (!holdWarm(segment, reader)) reader.decRef();
     }
 

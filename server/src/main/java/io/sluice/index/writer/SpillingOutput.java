@@ -2,6 +2,7 @@ package io.sluice.index.writer;
 
 import io.sluice.index.folder.FileWrites;
 import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.folder.WriteBack;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -25,6 +26,7 @@ final class SpillingOutput extends IndexOutput {
     private final WriterDirectory directory;
     private final CRC32 luceneChecksum = new CRC32();
     private final CRC32C fileChecksum = new CRC32C();
+    private final WriteBack writeBack = new WriteBack();
     private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
     private int buffered;
     /** How much of the buffer Lucene's checksum covers. */
@@ -77,6 +79,7 @@ final class SpillingOutput extends IndexOutput {
         directory.write(buffered, () -> {
             if (channel == null) channel = directory.createOnDisk(getName());
             FileWrites.writeFully(channel, spilled, buffer, 0, buffered);
+            writeBack.onWritten(channel, buffered);
         });
         updateLuceneChecksum();
         fileChecksum.update(buffer, 0, buffered);

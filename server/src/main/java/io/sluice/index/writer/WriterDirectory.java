@@ -48,7 +48,7 @@ final class WriterDirectory extends FolderDirectory {
     private volatile boolean abandoned;
 
     WriterDirectory(ShardFolder folder) {
-        super(folder, false);
+        super(folder);
     }
 
     /** Does the work, and tells the listener before each file that it creates. Other threads' files do not count. */
