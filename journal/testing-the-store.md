@@ -1,0 +1,61 @@
+# Testing the store
+
+## Conditions that are not atomic
+
+On MinIO with two pools, 91 of 681 acknowledged writes were lost. Its source shows why: a PUT to a new key picks a pool at random, weighted by
+free space, and takes the key's lock only in that pool. The old start check sent its conditional writes one after another, so it passed.
+
+Two racers that are merely sent together both won for only 12 to 45 of 100 keys, though equal pools allow 50, so presumably many did not overlap. MinIO takes the
+lock before it reads the body, so a racer now holds back its last byte until all have lined up. Every request is then a sample of the pool, and *k*
+racers on one key all pick the same with probability *p*^*k* + (1 − *p*)^*k*. Many racers on a few keys therefore beat pairs on many keys: eight
+requests miss two equal pools once in 128 times as one race, and once in 16 as four pairs.
+
+| Who races while the cluster runs | Against it |
+|---|---|
+| Every node, each minute | Ten requests a minute each. Twelve idle nodes have 36 a minute to spare in all |
+| The controller alone | No test while the coordinator is down and no controller lives, though writes go on |
+| A node before its first write in a while | About a round trip more in every failover |
+| **The controller, and each node that has written in the last minute** | Chosen. An idle cluster pays ten requests a minute, whatever its size |
+
+The verdict goes to the other nodes by a call, and not through the bucket, whose conditions are what has just failed. A mark in the catalog would
+also need a command to clear it. A restart tests again, and so clears it. A condemned node stays up, since its searches are still right.
+
+A false verdict would stop all writes, so the race uses a key that nobody has used, and no request is retried. One fixed key for each node was the first
+idea. A delete that lands late, between two honest winners, rules it out.
+
+## Checksums
+
+Content-MD5 needs no change to multipart uploads, but takes a core for each 600 MB/s, which is 13 ms of freshness for a full pack. CRC-32C is what each
+index file already has. Checksums of pieces can be joined by arithmetic, so a pack's costs no read, and it reaches back to the moment when Lucene
+wrote the file. Parts cut files, so each is read once for its checksum, and their join must equal the files' before the upload is completed. Until
+then a file that had rotted on the disk was noticed only if its change time had moved.
+
+## A store that works in part
+
+Health was one clock, reset by any answer, so a node whose GETs worked looked well. Now each request keeps its own run of failures.
+
+Counting a failing write against its node is not enough. Replicas only read, so they always look better than a writer, and a store that refuses
+everybody's packs would pass the primaries round for ever. A stuck writer therefore asks a peer to try the like under `probes/`. Two things went wrong
+with that, both found by `PartialStoreIT`:
+
+- When a fault on all nodes ended, the peer's trial succeeded before the writer's next retry, and the writer was deposed just as it recovered. Now it
+  must also fail once more afterwards.
+- A writer that could not write never met its seal, and went on retrying its log 90 s after the failover. It now reads its head while it is stuck.
+
+For cleanup we first meant to give up on a refused request. Health would then have had to remember a failure that nothing was retrying, and to forget
+it by a timer. Instead each step retries for ever on a fiber of its own, and the round goes on without it.
+
+## Deletes and the budget
+
+S3 counts each key of a batch. We tried batches of 100, near a node's share, in the simulated merge wave at 55% of the cap, where freshness must stay under 1.5 s.
+
+| | Seeds over 1.5 s |
+|---|---|
+| Before | 7 of 90 |
+| Batches of 100 | 4 of 10 |
+| Batches of 1,000, charged for each key, with cleanup's steps side by side | 15 of 90 |
+| That, and a longer wait for starved background work after a 503 | 7 of 60 |
+| That, but merges and cleanup are silent for 4 s after a 503 | 7 of 60 |
+| **That, but silent for 1 s, or 2 s if it repeats** | 4 of 60 |
+
+The samples are small, and no variant removes the tail: at that cap the urgent requests alone are refused now and then.
