@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -74,6 +75,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     private PortBlock ports;
     private boolean sharedByClass;
     private boolean secured;
+    private UnaryOperator<Member> adjust = UnaryOperator.identity();
 
     /** @param options of {@code sluice up}, which replace the defaults above */
     public TestCluster(String... options) {
@@ -85,6 +87,12 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         TestCluster cluster = new TestCluster(options);
         cluster.secured = true;
         return cluster;
+    }
+
+    /** Changes how each member is run. */
+    public TestCluster adjusting(UnaryOperator<Member> change) {
+        adjust = change;
+        return this;
     }
 
     @Override
@@ -118,7 +126,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
             options.add("--security="
                     + SecurityFiles.generate(security().directory(), List.of()).directory());
         Runtime.getRuntime().addShutdownHook(killOnExit);
-        launcher().up(ClusterOptions.parse(options));
+        launcher().up(ClusterOptions.parse(options), adjust);
     }
 
     private void destroy() throws Exception {

@@ -4,6 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Crc32c;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.TestSettings;
@@ -14,11 +15,11 @@ import io.sluice.launch.TestCluster;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -98,7 +99,9 @@ final class PartialStoreIT {
         String stray = shop.replicas().getFirst();
         cluster.kill(stray);
         Path own = Path.of(cluster.launcher().member(stray).dataDir());
-        Files.writeString(folder.resolve("cluster"), UUID.randomUUID().toString());
+        Files.writeString(
+                folder.resolve("cluster"),
+                "another %08x\n".formatted(Crc32c.of("another".getBytes(StandardCharsets.UTF_8))));
 
         assertThat(startAlone(stray, folder, "sluice"))
                 .contains("belongs to cluster", "holds cluster", "empty its folder");

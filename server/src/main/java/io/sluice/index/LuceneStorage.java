@@ -190,7 +190,8 @@ public final class LuceneStorage implements ShardStorage {
      */
     private void pageInLargeSegments(Snapshot snapshot) throws IOException {
         for (IndexFile file : snapshot.files()) {
-            if (!file.name().endsWith(SegmentFiles.DATA) || file.length() < resources.limits().recordedFileBytes()) continue;
+            if (!file.name().endsWith(SegmentFiles.DATA)
+                    || file.length() < resources.limits().recordedFileBytes()) continue;
             Runnable pageIn = () -> {
                 try {
                     cores.pageIn(IndexFileNames.parseSegmentName(file.name()));

@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.binary.Crc32c;
 import io.sluice.id.ShardId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -7,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -56,15 +58,19 @@ final class ShardDisk {
     /** The cluster that a node with this folder has been a member of, if that is known. */
     @Nullable
     String cluster() throws IOException {
-        String noted = Files.exists(clusterFile)
-                ? new String(Files.readAllBytes(clusterFile), StandardCharsets.UTF_8).strip()
-                : "";
+        if (!Files.exists(clusterFile)) return null;
+        String noted = new String(Files.readAllBytes(clusterFile), StandardCharsets.UTF_8);
+        String uuid = noted.split(" ", 2)[0];
         // A full or damaged disk may have left anything.
-        return noted.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}") ? noted : null;
+        return noted.equals(noteOf(uuid)) ? uuid : null;
     }
 
     void noteCluster(String uuid) throws IOException {
-        if (!uuid.equals(cluster())) Files.writeString(clusterFile, uuid + "\n");
+        if (!uuid.equals(cluster())) Files.writeString(clusterFile, noteOf(uuid));
+    }
+
+    private static String noteOf(String uuid) {
+        return uuid + " " + HexFormat.of().toHexDigits(Crc32c.of(uuid.getBytes(StandardCharsets.UTF_8))) + "\n";
     }
 
     long freeBytes() {

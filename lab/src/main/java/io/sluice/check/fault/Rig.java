@@ -66,7 +66,7 @@ public final class Rig implements Closeable {
         if (faults.contains(FaultKind.FULL_DISK)) smallDisk = new SmallDisk(directory.resolve("small-disk"));
         cluster.up(ClusterOptions.parse(all), member -> {
             Member wired = wire(member, faults.contains(FaultKind.CLOCK_JUMP));
-            return smallDisk != null && member.name().equals("node-" + nodes) ? onSmallDisk(wired) : wired;
+            return smallDisk != null && member.name().equals("node-" + nodes) ? smallDisk.host(wired) : wired;
         });
         follower = new JournalFollower(
                 journal,
@@ -165,15 +165,6 @@ public final class Rig implements Closeable {
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException("cannot stop the cluster", e);
         }
-    }
-
-    private Member onSmallDisk(Member node) {
-        String dataDir = smallDisk().dataDirectory(node.name()).toString();
-        List<String> arguments = new ArrayList<>(node.arguments());
-        Collections.replaceAll(arguments, node.dataDir(), dataDir);
-        Map<String, String> environment = new HashMap<>(node.environment());
-        environment.putAll(smallDisk().environment());
-        return new Member(node.name(), node.role(), 0, node.url(), dataDir, node.log(), arguments, environment);
     }
 
     /** The store and the coordinators come first, so each node can be given its own way to them. */

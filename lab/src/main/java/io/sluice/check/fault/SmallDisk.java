@@ -1,5 +1,6 @@
 package io.sluice.check.fault;
 
+import io.sluice.launch.Member;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,6 +8,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -36,6 +41,16 @@ final class SmallDisk implements Closeable {
     /** Where the node keeps its data, as the node sees it. */
     Path dataDirectory(String node) {
         return mountPoint.resolve(node);
+    }
+
+    /** The same node, with its data on this disk. */
+    Member host(Member node) {
+        String dataDir = dataDirectory(node.name()).toString();
+        List<String> arguments = new ArrayList<>(node.arguments());
+        Collections.replaceAll(arguments, node.dataDir(), dataDir);
+        Map<String, String> environment = new HashMap<>(node.environment());
+        environment.putAll(environment());
+        return new Member(node.name(), node.role(), 0, node.url(), dataDir, node.log(), arguments, environment);
     }
 
     /** A path that the node sees, as this process can reach it. */

@@ -33,7 +33,8 @@ public final class FileAudit {
         for (WholeFile file : folder.wholeFiles()) {
             if (SegmentFiles.isCheckedOnEveryRead(file.file.name())) continue;
             try {
-                if (!FileStamp.of(file.path).equals(file.stamp)) verify(file, () -> WholeFile.matches(file.path, file.file));
+                if (!FileStamp.of(file.path).equals(file.stamp))
+                    verify(file, () -> WholeFile.matches(file.path, file.file));
             } catch (IOException e) {
                 reportDamage(file, e);
             }
@@ -43,7 +44,11 @@ public final class FileAudit {
     public void scrub() {
         for (WholeFile file : folder.wholeFiles()) {
             try {
-                if (file.needsChecksum) verify(file, () -> WholeFile.matchesOnDisk(file.path, file.file, _ -> LockSupport.parkNanos(SCRUB_PAUSE.toNanos())));
+                if (file.needsChecksum)
+                    verify(
+                            file,
+                            () -> WholeFile.matchesOnDisk(
+                                    file.path, file.file, _ -> LockSupport.parkNanos(SCRUB_PAUSE.toNanos())));
             } catch (IOException e) {
                 reportDamage(file, e);
             }
@@ -63,8 +68,7 @@ public final class FileAudit {
     private void verify(WholeFile file, IOBooleanSupplier matches) throws IOException {
         file.needsChecksum = false;
         FileStamp stamp = FileStamp.of(file.path);
-        if (!matches.get())
-            throw new IOException("wrong length or checksum");
+        if (!matches.get()) throw new IOException("wrong length or checksum");
         if (!stamp.equals(file.stamp)) file.recorded = false;
         file.stamp = stamp;
     }

@@ -51,7 +51,8 @@ final class PageCacheTest {
         IndexFile file = new IndexFile("a.cfs", bytes.length, Crc32c.of(bytes));
 
         assertThat(WholeFile.matchesOnDisk(path, file, _ -> {})).isTrue();
-        assertThat(WholeFile.matchesOnDisk(path, new IndexFile("a.cfs", bytes.length, ~file.checksum()), _ -> {})).isFalse();
+        assertThat(WholeFile.matchesOnDisk(path, new IndexFile("a.cfs", bytes.length, ~file.checksum()), _ -> {}))
+                .isFalse();
         assertThat(startIsCached(path)).isFalse();
         assertThat(WholeFile.matches(path, file)).isTrue();
         assertThat(startIsCached(path)).isTrue();
@@ -65,7 +66,8 @@ final class PageCacheTest {
                 for (int i = 0; i < 1_000; i++) {
                     byte[] source = new byte[2_000];
                     random.nextBytes(source);
-                    writer.addDocument(List.of(new StoredField("_source", source), new TextField("title", "word" + i, Field.Store.NO)));
+                    writer.addDocument(List.of(
+                            new StoredField("_source", source), new TextField("title", "word" + i, Field.Store.NO)));
                 }
             }
             ShardFolder shard = new ShardFolder(folder, Runnable::run);
