@@ -11,12 +11,9 @@ import io.sluice.write.FakeCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Nodes in three zones under the standard traffic, with three replicas of each shard, placed by the production planner. */
@@ -31,13 +28,8 @@ final class BusyCluster {
     private static final Preference LOCAL = Preference.parse("_local");
 
     /** @param searchesPerSecond of the whole catalog */
-    record Setting(int nodes, int shards, double searchesPerSecond, long seed, Gathering gathering) {
-        Setting(int nodes, int shards, double searchesPerSecond, long seed) {
-            this(nodes, shards, searchesPerSecond, seed, Gathering.AS_SHIPPED);
-        }
-    }
+    record Setting(int nodes, int shards, double searchesPerSecond, long seed) {}
 
-    final Gathering gathering;
     final World world;
     final Workload workload;
     final FakeCatalog catalog = new FakeCatalog(1, "{}");
@@ -46,12 +38,10 @@ final class BusyCluster {
     private final List<BusyNode> nodes = new ArrayList<>();
     private final Map<String, BusyNode> byName = new HashMap<>();
     private final Map<BusyNode, List<ShardRef>> primaries = new HashMap<>();
-    private final Map<BusyNode, Map<BusyNode, List<ShardRef>>> sections = new HashMap<>();
     private long primariesOfVersion = -1;
     private Tally tally = new Tally();
 
     BusyCluster(Setting setting) {
-        gathering = setting.gathering();
         world = new World(setting.seed());
         workload = new Workload(setting.shards(), world.random());
         planned = new PlannedCluster(setting.nodes(), 3).index(Workload.INDEX, setting.shards(), 3);
@@ -69,7 +59,9 @@ final class BusyCluster {
         world.every(PLAN_EVERY, this::plan);
         nodes.forEach(node -> disturb(node, setting));
         workload.shards.forEach(shard -> visit(shard, setting));
-        atRandom(setting.searchesPerSecond(), () -> searchCatalog(anyLiveNode(), timer(tally.catalog)));
+        atRandom(
+                setting.searchesPerSecond(),
+                () -> anyLiveNode().search(workload.shards, Preference.DEFAULT, timer(tally.catalog)));
     }
 
     /** A request counts in the stretch in which it began, so the figures fill up while the next one runs. */
@@ -127,36 +119,6 @@ final class BusyCluster {
                 Math.round(180e6 * workload.size[shard]),
                 micros / SECOND,
                 Workload.UPDATES_PER_NODE * nodesPerShard * workload.size[shard]);
-    }
-
-    private void searchCatalog(BusyNode node, Consumer<Boolean> ended) {
-        switch (gathering) {
-            case AS_SHIPPED, DIRECT -> node.search(workload.shards, Preference.DEFAULT, ended);
-            case HUBS -> {
-                List<BusyNode> hubs = nodes.stream()
-                        .filter(it -> !primariesOn(it).isEmpty())
-                        .limit(nodes.size() / 20)
-                        .toList();
-                node.relay(Map.of(hubs.get(node.number % hubs.size()), workload.shards), ended);
-            }
-            case TWO_LEVELS -> node.relay(sections.computeIfAbsent(node, this::sectionsOf), ended);
-        }
-    }
-
-    private Map<BusyNode, List<ShardRef>> sectionsOf(BusyNode gatherer) {
-        int count = (int) Math.round(Math.sqrt(nodes.size() / 4.0));
-        Map<BusyNode, List<ShardRef>> relays = new LinkedHashMap<>();
-        for (int section = 0; section < count; section++) {
-            List<ShardRef> shards = new ArrayList<>();
-            Set<String> members = new TreeSet<>();
-            for (ShardRef shard : workload.shards) {
-                if (assignment(shard).goal().group() % count != section) continue;
-                shards.add(new ShardRef(shard.index(), shard.number(), shards.size(), -1, null));
-                members.addAll(assignment(shard).copies());
-            }
-            relays.put(node(List.copyOf(members).get(gatherer.number % members.size())), shards);
-        }
-        return relays;
     }
 
     void onMessage() {

@@ -13,15 +13,12 @@ import io.sluice.search.gather.Preference;
 import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.RemoteSearcher;
 import io.sluice.search.gather.Search;
-import io.sluice.search.message.NodeQuery;
-import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import io.sluice.sim.World;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +50,6 @@ final class BusyNode implements Transport {
     private final Pool writers;
     private final Copies copies;
     private final Gatherer gatherer;
-    private final Map<BusyNode, List<Runnable>> lingering = new HashMap<>();
     private final Map<String, Handler> handlers = new HashMap<>();
 
     BusyNode(BusyCluster cluster, int number, String name, double speed) {
@@ -65,7 +61,7 @@ final class BusyNode implements Transport {
         this.processors = new Processors(world, CORES);
         this.network = new Pool(world, processors, 2 * CORES, Processors.USUAL_WEIGHT);
         this.writers = new Pool(world, processors, CORES, Processors.USUAL_WEIGHT);
-        this.copies = new Copies(world, cluster.workload, processors, speed, cluster.gathering == Gathering.AS_SHIPPED);
+        this.copies = new Copies(world, cluster.workload, processors, speed);
         Reception reception = new Reception(copies, copies.load());
         Peers peers = new Peers(
                 view,
@@ -92,36 +88,18 @@ final class BusyNode implements Transport {
                 ended.accept(false);
                 return;
             }
-            gather(cluster.workload.anyBody(world.random()), shards, preference, ended);
+            boolean wide = shards.size() > Search.MAX_NARROW_SHARDS;
+            Task task = new Task(cluster.workload.anyBody(world.random()), 0, ANY_AGE_MILLIS, wide, null, null);
+            var _ = gatherer.gather(new Search(
+                            task,
+                            shards,
+                            preference,
+                            false,
+                            TIMEOUT,
+                            Moment.now(Clock.SYSTEM),
+                            MemoryClaim.uncounted()))
+                    .whenComplete((_, failure) -> ended.accept(failure == null));
         });
-    }
-
-    /** A client's search, whose parts other nodes gather. */
-    void relay(Map<BusyNode, List<ShardRef>> parts, Consumer<Boolean> ended) {
-        SearchBody body = cluster.workload.anyBody(world.random());
-        List<Boolean> outcomes = new ArrayList<>();
-        work(
-                Workload.CLIENT_REQUEST,
-                () -> parts.forEach((relay, shards) -> {
-                    cluster.onCall(this, relay, NodeQuery.ACTION);
-                    sendTo(
-                            relay,
-                            () -> relay.gather(
-                                    body,
-                                    shards,
-                                    Preference.DEFAULT,
-                                    answered -> relay.sendTo(this, () -> {
-                                        outcomes.add(answered);
-                                        if (outcomes.size() == parts.size()) ended.accept(!outcomes.contains(false));
-                                    })));
-                }));
-    }
-
-    private void gather(SearchBody body, List<ShardRef> shards, Preference preference, Consumer<Boolean> ended) {
-        Task task = new Task(body, 0, ANY_AGE_MILLIS, shards.size() > Search.MAX_NARROW_SHARDS, null, null);
-        var _ = gatherer.gather(new Search(
-                        task, shards, preference, false, TIMEOUT, Moment.now(Clock.SYSTEM), MemoryClaim.uncounted()))
-                .whenComplete((_, failure) -> ended.accept(failure == null));
     }
 
     void write(double updates, Runnable applied) {
@@ -147,9 +125,7 @@ final class BusyNode implements Transport {
             world.after(
                     timeout.toNanos() / 1_000,
                     () -> reply.completeExceptionally(new UnreachableException("silent", true)));
-        Runnable arrived = () -> other.handle(this, action, request, reply);
-        if (cluster.gathering == Gathering.HUBS) linger(other, arrived);
-        else sendTo(other, arrived);
+        sendTo(other, () -> other.handle(this, action, request, reply));
         return reply;
     }
 
@@ -166,16 +142,6 @@ final class BusyNode implements Transport {
                 if (failure == null) reply.complete(bytes);
                 else reply.completeExceptionally(failure);
             });
-        });
-    }
-
-    private void linger(BusyNode other, Runnable arrived) {
-        List<Runnable> batch = lingering.computeIfAbsent(other, _ -> new ArrayList<>());
-        batch.add(arrived);
-        if (batch.size() > 1) return;
-        world.after(10_000, () -> {
-            lingering.remove(other);
-            sendTo(other, () -> batch.forEach(Runnable::run));
         });
     }
 

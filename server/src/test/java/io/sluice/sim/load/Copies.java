@@ -30,13 +30,11 @@ final class Copies implements ShardSearcher, LocalCopies {
     private final World world;
     private final Workload workload;
     private final double speed;
-    private final boolean fetchesLater;
     private final Lane cheap;
     private final Lane costly;
     private final LoadMeter load;
 
-    Copies(World world, Workload workload, Processors processors, double speed, boolean fetchesLater) {
-        this.fetchesLater = fetchesLater;
+    Copies(World world, Workload workload, Processors processors, double speed) {
         this.world = world;
         this.workload = workload;
         this.speed = speed;
@@ -66,7 +64,7 @@ final class Copies implements ShardSearcher, LocalCopies {
         List<NodeAnswer.Served> served = query.shards().stream()
                 .map(shard -> new NodeAnswer.Served(shard.rank(), CHECKPOINT, 0, 0))
                 .toList();
-        byte[] json = fetchesLater && query.share() == NodeQuery.Share.FETCH_LATER ? Hit.NOT_FETCHED : SOURCE;
+        byte[] json = query.share() == NodeQuery.Share.FETCH_LATER ? Hit.NOT_FETCHED : SOURCE;
         Hit best = new Hit(served.getFirst().rank(), 0, world.random().nextFloat(), List.of(), null, json);
         return new NodeAnswer(served, List.of(), new Findings(new Matches(1, 1, List.of(best)), new byte[0]));
     }

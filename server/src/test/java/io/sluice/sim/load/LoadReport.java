@@ -4,21 +4,15 @@ package io.sluice.sim.load;
 public final class LoadReport {
     private LoadReport() {}
 
-    /** The nodes, the shards, the whole-catalog searches a second and the seed. With a {@link Gathering} too, only the steady figures. */
+    /** The nodes, the shards, the whole-catalog searches a second and the seed. */
     public static void main(String[] arguments) {
         BusyCluster cluster = new BusyCluster(new BusyCluster.Setting(
                 Integer.parseInt(arguments[0]),
                 Integer.parseInt(arguments[1]),
                 Double.parseDouble(arguments[2]),
-                Long.parseLong(arguments[3]),
-                arguments.length > 4 ? Gathering.valueOf(arguments[4]) : Gathering.AS_SHIPPED));
+                Long.parseLong(arguments[3])));
         cluster.run(4);
         Tally steady = cluster.run(10);
-        if (arguments.length > 4) {
-            cluster.run(2);
-            System.out.println("steady    " + steady);
-            return;
-        }
         cluster.pauseReplica(1_000);
         Tally paused = cluster.run(4);
         System.out.println("steady    " + steady);
