@@ -1,11 +1,10 @@
 package io.sluice.coordinator;
 
-import java.util.function.BooleanSupplier;
-import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.Election;
 import io.sluice.cluster.Registration;
 import io.sluice.error.Failures;
 import io.sluice.security.Security;
+import io.sluice.transport.FailureTimers;
 import io.sluice.transport.HostAndPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +64,12 @@ public final class Membership implements Election, AutoCloseable {
      * @param followsAnother whether another node is at work as the controller
      */
     public Membership(
-            String connectString, @Nullable Security security, String cluster, Registration self, BooleanSupplier followsAnother, Runnable onChange) {
+            String connectString,
+            @Nullable Security security,
+            String cluster,
+            Registration self,
+            BooleanSupplier followsAnother,
+            Runnable onChange) {
         for (String address : connectString.split(",", -1)) HostAndPort.parse(address);
         this.connectString = connectString;
         this.security = security;

@@ -1,8 +1,8 @@
 package io.sluice.coordinator;
 
-import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.Registration;
 import io.sluice.security.Security;
+import io.sluice.transport.FailureTimers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

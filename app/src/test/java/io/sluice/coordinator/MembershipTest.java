@@ -4,8 +4,6 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.cluster.Registration;
 import io.sluice.launch.PortBlock;
 import io.sluice.security.Security;
@@ -18,6 +16,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -138,7 +138,8 @@ class MembershipTest {
 
     private Membership node(String name, int port, long incarnation) {
         var self = new Registration(name, "", "", "127.0.0.1:" + port, incarnation);
-        Membership membership = new Membership("127.0.0.1:" + ports.first(), security, "cluster", self, () -> following.contains(name), () -> {});
+        Membership membership = new Membership(
+                "127.0.0.1:" + ports.first(), security, "cluster", self, () -> following.contains(name), () -> {});
         open.add(membership);
         membership.start();
         return membership;

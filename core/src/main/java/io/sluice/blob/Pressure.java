@@ -8,7 +8,7 @@ final class Pressure {
     private static final long RAISE_EVERY_MILLIS = 250;
     private static final long EASE_EVERY_MILLIS = 1_000;
     private static final long LOG_EASES_EVERY_MILLIS = 3_000;
-    private static final int LEVELS_BEFORE_LOG = 2;
+    private static final int LEVELS_BEFORE_LOG = 3;
     private static final int MAX_LOG_LEVEL = 9;
     private static final int MAX_LEVEL = 15;
 
@@ -49,7 +49,7 @@ final class Pressure {
 
     /** It recovers slowly, since the log is most of the load, and each time that it finds the cap again a takeover may be refused. */
     double logStretch(long now) {
-        return Math.pow(1.4, Math.max(0, logLevel(now) - LEVELS_BEFORE_LOG));
+        return Math.pow(1.45, Math.max(0, logLevel(now) - LEVELS_BEFORE_LOG));
     }
 
     private double logLevel(long now) {

@@ -1,6 +1,5 @@
 package io.sluice.catalog;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -29,7 +29,8 @@ final class RecordCommand implements Callable<Integer> {
 
     @Option(
             names = "--still-catalog",
-            description = "Create, change and delete no index meanwhile, so that timings beside it are of a steady cluster.")
+            description =
+                    "Create, change and delete no index meanwhile, so that timings beside it are of a steady cluster.")
     private boolean stillCatalog;
 
     @Mixin

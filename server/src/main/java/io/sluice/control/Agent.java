@@ -1,6 +1,5 @@
 package io.sluice.control;
 
-import io.sluice.transport.FailureTimers;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
@@ -9,6 +8,7 @@ import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
 import io.sluice.cluster.StatusDelta;
 import io.sluice.transport.AddressBook;
+import io.sluice.transport.FailureTimers;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.sluice.control;
 
-import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.Stamp;
+import io.sluice.transport.FailureTimers;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.List;

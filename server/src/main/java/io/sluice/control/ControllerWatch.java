@@ -1,9 +1,9 @@
 package io.sluice.control;
 
-import io.sluice.transport.FailureTimers;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
+import io.sluice.transport.FailureTimers;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.HashMap;

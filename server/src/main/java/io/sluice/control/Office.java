@@ -1,12 +1,12 @@
 package io.sluice.control;
 
-import io.sluice.transport.FailureTimers;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.plan.Planner;
 import io.sluice.coordinator.Membership;
 import io.sluice.transport.AddressBook;
+import io.sluice.transport.FailureTimers;
 import io.sluice.transport.Transport;
 import java.util.HashSet;
 import java.util.Map;
@@ -66,7 +66,12 @@ final class Office implements AutoCloseable {
         this.catalog = catalog;
         this.agent = agent;
         this.membership = new Membership(
-                settings.coordinators(), settings.security(), catalog.current().clusterUuid(), self, this::followsAnother, this::tickSoon);
+                settings.coordinators(),
+                settings.security(),
+                catalog.current().clusterUuid(),
+                self,
+                this::followsAnother,
+                this::tickSoon);
         this.watch = new ControllerWatch(transport, agent, membership::evictDeadLeaders);
     }
 
@@ -111,7 +116,8 @@ final class Office implements AutoCloseable {
     }
 
     private boolean followsAnother() {
-        return !held && agent.unprobedMillis() < FailureTimers.STANDARD.witnessWindow() + FailureTimers.STANDARD.stall();
+        return !held
+                && agent.unprobedMillis() < FailureTimers.STANDARD.witnessWindow() + FailureTimers.STANDARD.stall();
     }
 
     private void tickSoon() {

@@ -1,11 +1,11 @@
 package io.sluice.control;
 
-import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.Stamp;
 import io.sluice.error.Failures;
 import io.sluice.transport.AddressBook;
+import io.sluice.transport.FailureTimers;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;

@@ -1,7 +1,5 @@
 package io.sluice.rest;
 
-import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.Failures;
@@ -11,7 +9,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds indices in this node's cached catalog. The futures are normally complete already. Before it says that an index
@@ -75,7 +75,7 @@ public final class IndexResolver {
     public CompletableFuture<Catalog> latest() {
         // The read is shared, so the timeout goes on a copy.
         return catalogs.refresh()
-.copy()
+                .copy()
                 .orTimeout(REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
                     Throwable cause = Failures.unwrap(failure);

@@ -1,9 +1,9 @@
 package io.sluice.transport.tcp;
 
-import io.sluice.transport.FailureTimers;
 import io.netty.channel.EventLoop;
 import io.sluice.error.SluiceException;
 import io.sluice.transport.AddressBook;
+import io.sluice.transport.FailureTimers;
 import io.sluice.transport.UnreachableException;
 import java.util.ArrayDeque;
 import java.util.Deque;

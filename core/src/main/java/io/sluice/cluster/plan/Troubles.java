@@ -1,7 +1,7 @@
 package io.sluice.cluster.plan;
 
-import io.sluice.transport.FailureTimers;
 import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.transport.FailureTimers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
@@ -161,9 +162,10 @@ public record Results(
         return Duration.ofNanos(1_000 * histogram.getValueAtPercentile(99));
     }
 
+    /** A recorder that grew while it was written to can state a range too small for its own counts. */
     static Histogram decode(String encoded) throws DataFormatException {
         return Histogram.decodeFromCompressedByteBuffer(
-                ByteBuffer.wrap(Base64.getDecoder().decode(encoded)), 0);
+                ByteBuffer.wrap(Base64.getDecoder().decode(encoded)), TimeUnit.HOURS.toMicros(1));
     }
 
     static String encode(Histogram histogram) {

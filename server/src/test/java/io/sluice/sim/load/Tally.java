@@ -62,6 +62,7 @@ final class Tally {
                 links.size() / nodes,
                 callsPerNode("search/query"),
                 callsPerNode("search/fetch"),
-                callsPerNode("search/ping"), callsPerNode("message"));
+                callsPerNode("search/ping"),
+                callsPerNode("message"));
     }
 }
