@@ -1,7 +1,7 @@
 package io.sluice.memory;
 
 /**
- * The most that each use may take of a node's heap, in bytes. Together they leave a seventh of it for the index's own
+ * The most that each use may take of a node's heap, in bytes. Together they leave an eighth of it for the index's own
  * structures and the collector, even if all are full at once.
  */
 public record HeapShares(long heapBytes) {
@@ -14,9 +14,7 @@ public record HeapShares(long heapBytes) {
         return heapBytes / 8 * 3;
     }
 
-    /** All that searches keep for later: caches, and the bodies of scrolls. */
-    public long caches() {
-        return heapBytes / 16 * 3;
+    /** All that searches keep for later: caches, and what scrolls hold. */ public long caches() { return heapBytes / 64 * 13;
     }
 
     /** What primaries have applied and not yet flushed or merged. */

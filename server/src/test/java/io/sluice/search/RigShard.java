@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 import org.apache.lucene.index.DirectoryReader;
 
 /** A real shard whose checkpoints a test publishes by hand. It counts the views that are open. */
-final class RigShard implements Closeable {
+public final class RigShard implements Closeable {
     private final LuceneStorage storage;
     private final ShardWriter writer;
     private final Schema schema;
@@ -38,7 +38,7 @@ final class RigShard implements Closeable {
     private long seqNo = -1;
     private long checkpoint;
 
-    RigShard(Path folder, IndexResources resources, Schema schema) throws IOException {
+    public RigShard(Path folder, IndexResources resources, Schema schema) throws IOException {
         this.schema = schema;
         this.storage = LuceneStorage.open(folder, resources, damage -> {
             throw new AssertionError(damage);
@@ -48,7 +48,7 @@ final class RigShard implements Closeable {
     }
 
     /** Returns the operation's sequence number. */
-    long put(String id, String json) throws IOException {
+    public long put(String id, String json) throws IOException {
         byte[] source = json.getBytes(StandardCharsets.UTF_8);
         writer.put(id, null, 1, ++seqNo, 1, source, DocumentParser.parseLenient(schema, id, source), false);
         unpublished.add(id);
@@ -56,7 +56,7 @@ final class RigShard implements Closeable {
     }
 
     /** Changes some top-level values of a published document in place. It does nothing if they cannot be amended. */
-    void amend(String id, String changes) throws IOException {
+    public void amend(String id, String changes) throws IOException {
         StoredDocument old = writer.lookup(id, true);
         if (old == null || unpublished.contains(id)) return;
         Map<String, RawJson> members = RawJson.of(old.source()).members();
@@ -68,7 +68,7 @@ final class RigShard implements Closeable {
         unpublished.add(id);
     }
 
-    void delete(String id) throws IOException {
+    public void delete(String id) throws IOException {
         seqNo++;
         writer.delete(id);
     }
@@ -77,7 +77,7 @@ final class RigShard implements Closeable {
         writer.forceMerge(1);
     }
 
-    void publish() throws IOException {
+    public void publish() throws IOException {
         ShardWriter.Capture capture = writer.capture();
         unpublished.clear();
         storage.serve(
@@ -87,7 +87,7 @@ final class RigShard implements Closeable {
         capture.release().run();
     }
 
-    ShardView acquire() {
+    public ShardView acquire() {
         ShardView view = storage.acquire();
         openViews.incrementAndGet();
         return new ShardView() {

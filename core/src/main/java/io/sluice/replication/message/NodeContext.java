@@ -36,7 +36,7 @@ public record NodeContext(
      * also the most that the log's uploads and replays keep in the heap.
      */
     public static long logBytesFor(int cores, long memoryBytes) {
-        return Math.min(Math.clamp(cores, 4, 12) * (8L << 20), memoryBytes);
+        return Math.min(Math.clamp(cores, 4, 8) * (8L << 20), memoryBytes);
     }
 
     /** More is quicker as several packs side by side, but each costs a request of the writer and of every follower. */

@@ -61,7 +61,7 @@ final class LogLength {
 
     /** Whether it is time to publish what was appended from there on, so that the rest of the limit covers the publishing. */
     boolean isLongSince(long bytesBefore) {
-        return appendedBytes - bytesBefore > limitBytes / 3;
+        return appendedBytes - bytesBefore > limitBytes / 2;
     }
 
     boolean isLong() {

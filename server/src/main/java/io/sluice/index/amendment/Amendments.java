@@ -84,6 +84,17 @@ public final class Amendments {
         return heapBytes;
     }
 
+    @SuppressWarnings("ReferenceEquality")
+    public long bytesNotSharedWith(Amendments other) {
+        if (pages == other.pages) return 0;
+        long bytes = 2L * Long.BYTES * pages.length;
+        for (int page = 0; page < pages.length; page++) {
+            boolean shared = pages[page] == Page.EMPTY || (page < other.pages.length && pages[page] == other.pages[page]);
+            if (!shared) bytes += pages[page].heapBytes();
+        }
+        return bytes;
+    }
+
     public boolean amends(String field) {
         if (isEmpty()) return false;
         FieldInfo info = segment.fields.fieldInfo(field);

@@ -64,6 +64,15 @@ final class Deletes {
         return new Deletes(maxDoc, next, live.cardinality());
     }
 
+    long bytesNotSharedWith(Deletes other) {
+        if (pages == other.pages) return 0;
+        long bytes = (long) Long.BYTES * pages.length;
+        for (int page = 0; page < pages.length; page++) {
+            if (pages[page] != other.pages[page] && pages[page] != NONE) bytes += PAGE_WORDS * Long.BYTES;
+        }
+        return bytes;
+    }
+
     FixedBitSet liveDocs() {
         FixedBitSet live = new FixedBitSet(maxDoc);
         long[] words = live.getBits();

@@ -51,6 +51,11 @@ public final class Position {
         return amendments;
     }
 
+    /** The heap that keeping this position takes beside keeping the other, which is of the same segment. */
+    public long bytesNotSharedWith(Position other) {
+        return deletes.bytesNotSharedWith(other.deletes) + amendments.bytesNotSharedWith(other.amendments);
+    }
+
     Deletes deletes() {
         return deletes;
     }

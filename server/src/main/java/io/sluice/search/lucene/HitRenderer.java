@@ -1,4 +1,5 @@
 package io.sluice.search.lucene;
+import io.sluice.json.JsonSize;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns hits into the JSON that the client gets, so that no later step parses a source. Threads share it. */
 final class HitRenderer {
-    private final String indexName;
+    private static final int LARGE_SOURCE_BYTES = 64 << 10;
+
+private final String indexName;
     private final HitContents contents;
     private final HitFields fields;
     private final @Nullable Highlighter highlighter;
@@ -53,7 +56,8 @@ final class HitRenderer {
             throws IOException {
         StoredDocument document =
                 documents.read(hit.doc(), contents.source().enabled() || fields.needsSource() || highlighter != null);
-        byte[] source = contents.source().enabled() ? contents.source().apply(document.source()) : Hit.NOT_FETCHED;
+        if (document.source().length > LARGE_SOURCE_BYTES) pulse.holdBriefly(memoryFor(document.source()));
+byte[] source = contents.source().enabled() ? contents.source().apply(document.source()) : Hit.NOT_FETCHED;
         JsonOutput out = new JsonOutput(source.length + 160);
         JsonGenerator json = out.json();
         json.writeStartObject();
@@ -85,6 +89,12 @@ final class HitRenderer {
         if (explanation != null) json.writeObjectField("_explanation", describe(explanation));
         json.writeEndObject();
         return out.finish();
+    }
+
+    /** The source, and the hit in blocks and joined. Fields and highlights parse it, and a highlighter keeps its tokens. */
+    private long memoryFor(byte[] source) {
+        boolean parsed = highlighter != null || fields.needsSource();
+        return 3L * source.length + (parsed ? JsonSize.of(source).treeBytes() : 0) + (highlighter != null ? 4L * source.length : 0);
     }
 
     private static ObjectNode describe(Explanation explanation) {

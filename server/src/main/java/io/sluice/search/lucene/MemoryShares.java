@@ -45,6 +45,11 @@ public record MemoryShares(long heapBytes) {
         return heapBytes / 64;
     }
 
+    /** For the deletes, amendments and segments that only scrolls and points in time still use. */
+    public long views() {
+        return heapBytes / 64;
+    }
+
     /** For one search's buckets, and again for its hits. */
     public long oneSearch() {
         return heapBytes / 32;

@@ -10,6 +10,9 @@ public interface Pulse {
     /** Call it before allocating much. It throws a 429 if the node has no room, and the bytes count until the work ends. Any thread may. */
     default void hold(long bytes) {}
 
+    /** The same for memory that is free again before the next such call, so that only the largest counts. */
+    default void holdBriefly(long bytes) {}
+
     /** Threads that may share the work, and beat this too. */
     default Helpers helpers() {
         return Helpers.NONE;

@@ -49,6 +49,11 @@ final class Billing {
         }
 
         @Override
+        public void holdBriefly(long bytes) {
+            job.holdBriefly(bytes);
+        }
+
+        @Override
         public Helpers helpers() {
             return step -> job.helpers().lend(() -> {
                 long startNanos = THREADS.getCurrentThreadCpuTime();

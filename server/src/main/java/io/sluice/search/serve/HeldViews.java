@@ -22,8 +22,15 @@ final class HeldViews {
     private record Key(ShardId shard, CheckpointId checkpoint) {}
 
     private static final class Held {
+        /** A fetch's hold is over in seconds. */
+        final boolean counted;
+
         final Map<Key, SharedView> views = new HashMap<>();
         long expiresNanos = System.nanoTime();
+
+        Held(boolean counted) {
+            this.counted = counted;
+        }
 
         void extend(long millis) {
             long until = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
@@ -32,6 +39,13 @@ final class HeldViews {
     }
 
     private final Map<String, Held> leases = new HashMap<>();
+
+    private final PinnedBytes pinned = new PinnedBytes();
+    private final long limitBytes;
+
+    HeldViews(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
 
     private static Lease orFetchHold(@Nullable Lease lease, Key key) {
         return lease != null ? lease : new Lease(key.shard() + "@" + key.checkpoint(), FETCH_HOLD_MILLIS);
@@ -45,9 +59,15 @@ final class HeldViews {
             throw SluiceException.rejected(
                     "this node holds views for " + MAX_LEASES + " scrolls and points in time already");
         }
-        Held held = leases.computeIfAbsent(effective.id(), _ -> new Held());
+        if (lease != null && pinned.bytes() > limitBytes && !pinned.has(shard, key.checkpoint())) {
+            throw SluiceException.rejected("scrolls and points in time keep " + (pinned.bytes() >> 20)
+                    + " MB of this node's memory, which is their limit. Delete those that are finished.");
+        }
+        Held held = leases.computeIfAbsent(effective.id(), _ -> new Held(lease != null));
         held.extend(effective.keepAliveMillis());
-        held.views.computeIfAbsent(key, _ -> view.retain());
+        if (held.views.containsKey(key)) return;
+        held.views.put(key, view.retain());
+        if (held.counted) pinned.add(shard, key.checkpoint(), view.view().reader());
     }
 
     /** A view that {@link #hold} kept, which the caller releases. A 404 if it has expired. */
@@ -76,7 +96,10 @@ final class HeldViews {
                 boolean over = now - held.expiresNanos >= 0
                         || !held.views.keySet().stream()
                                 .allMatch(key -> indexExists.test(key.shard().indexUuid()));
-                if (over) expired.addAll(held.views.values());
+                if (over) {
+                    expired.addAll(held.views.values());
+                    if (held.counted) held.views.keySet().forEach(key -> pinned.remove(key.shard(), key.checkpoint()));
+                }
                 return over;
             });
         }

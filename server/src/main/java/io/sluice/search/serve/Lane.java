@@ -1,4 +1,5 @@
 package io.sluice.search.serve;
+import java.util.concurrent.atomic.AtomicLong;
 
 import io.sluice.capacity.Admission;
 import io.sluice.capacity.LowPriority;
@@ -190,7 +191,8 @@ public final class Lane implements AutoCloseable {
         private final CompletableFuture<T> result = new CompletableFuture<>();
         private final long queuedNanos = System.nanoTime();
         private final MemoryClaim memory = budget.open();
-        private final Work<T> work;
+        private final AtomicLong briefBytes = new AtomicLong();
+private final Work<T> work;
         private final Runnable cleanup;
         private long startedNanos;
         private volatile boolean replaced;
@@ -233,6 +235,12 @@ public final class Lane implements AutoCloseable {
         @Override
         public Helpers helpers() {
             return helpers;
+        }
+
+        @Override
+        public void holdBriefly(long bytes) {
+            long before = briefBytes.getAndAccumulate(bytes, Math::max);
+            if (bytes > before) memory.add(bytes - before);
         }
 
         @Override

@@ -62,7 +62,7 @@ public final class LocalSearcher implements ShardSearcher {
     private final Lanes lanes;
     private final LuceneSearch lucene;
     private final Results results;
-    private final HeldViews held = new HeldViews();
+    private final HeldViews held;
     private final Map<Cause, Counter> refused = new EnumMap<>(Cause.class);
 
     private record Taken(ShardRef ref, SharedView view, Freshness freshness, OpenShard open) {}
@@ -78,6 +78,7 @@ public final class LocalSearcher implements ShardSearcher {
         this.catalog = catalog;
         this.schemas = schemas;
         this.lanes = lanes;
+ this.held = new HeldViews(memory.views());
         this.lucene = new LuceneSearch(memory);
         this.results = new Results(memory.results(), meters);
         for (Cause cause : Cause.values())
