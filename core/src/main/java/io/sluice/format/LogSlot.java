@@ -2,6 +2,7 @@ package io.sluice.format;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -21,6 +22,12 @@ public record LogSlot(boolean seal, List<Item> items) {
     private static final int MOST_PACKED_BYTES = 256 << 20;
 
     private static final int LEVEL = 3;
+
+    static {
+        // Unpacking the library takes a while and can fail, so it does not wait for the first slot that is large
+        // enough.
+        Native.load();
+    }
 
     /** One record. Only the shard's primary can read its payload. */
     public record Item(ShardId shard, long term, byte[] payload) {}

@@ -14,7 +14,9 @@ public record HeapShares(long heapBytes) {
         return heapBytes / 8 * 3;
     }
 
-    /** All that searches keep for later: caches, and what scrolls hold. */ public long caches() { return heapBytes / 64 * 13;
+    /** All that searches keep for later: caches, and what scrolls hold. */
+    public long caches() {
+        return heapBytes / 64 * 13;
     }
 
     /** What primaries have applied and not yet flushed or merged. */

@@ -27,10 +27,14 @@ public final class MemoryClaim implements AutoCloseable {
 
     /** Throws a 429 if there is no room now, or a 413 if there never will be. */
     public synchronized void add(long more) {
-        if (tryAdd(more)) return;
-        long ceiling = budget.ceiling(bytes + more, arriving);
-        if (bytes + more - spareBytes <= ceiling) throw refusal();
-        throw new SluiceException(
+        if (!tryAdd(more)) throw refusalOf(bytes + more - spareBytes);
+    }
+
+    /** The error for work that needs that much in all, and found no room. */
+    public synchronized SluiceException refusalOf(long needed) {
+        long ceiling = budget.ceiling(needed, arriving);
+        if (needed <= ceiling) return refusal();
+        return new SluiceException(
                 413,
                 "content_too_long_exception",
                 "this request needs more than the " + (ceiling >> 20)

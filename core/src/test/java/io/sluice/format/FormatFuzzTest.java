@@ -49,8 +49,10 @@ class FormatFuzzTest {
 
     @Test
     void logSlots() {
+        byte[] records = "a record that shrinks, ".repeat(40).getBytes(StandardCharsets.UTF_8);
+        byte[] packed = new LogSlot(false, List.of(new LogSlot.Item(new ShardId("u", 0), 1, records))).encode();
         fuzz(
-                bucket.matching(".*/log/.*"),
+                Stream.concat(bucket.matching(".*/log/.*"), Stream.of(packed)),
                 LogSlot::decode,
                 slot -> slot.items().forEach(item -> assertSafe(item.shard())));
     }

@@ -14,10 +14,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import java.nio.charset.StandardCharsets;
-import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -60,6 +57,7 @@ final class Exchange {
     private final Context context;
     private final LoopBacklog backlog;
     private final HttpServerRequest http;
+    private final RequestChecks checks;
     private final MemoryClaim memory;
     private final long startNanos = System.nanoTime();
     private Stage stage = Stage.READING;
@@ -77,6 +75,7 @@ final class Exchange {
         this.services = services;
         this.context = context;
         this.http = http;
+        this.checks = new RequestChecks(http);
         this.memory = services.budget().openForArrival();
     }
 
@@ -107,55 +106,20 @@ final class Exchange {
             RestRequest head =
                     new RestRequest(http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user);
             presentation = Presentation.of(head);
-            Router.Found found = route(head.method());
+            Router.Found found = checks.route(services.router());
             Route route = found.route();
             routeName = route.name();
-            if (!user.role().includes(route.role())) {
-                throw new SluiceException(
-                        403,
-                        "security_exception",
-                        "[" + route.name() + "] needs the " + route.role() + " role, and this user has the "
-                                + user.role() + " role");
-            }
+            RequestChecks.requireRole(route, user);
             if (route.hasRoom() != null && !(backlog.admits() && route.hasRoom().getAsBoolean())) {
                 answer(TOO_BUSY);
                 return;
             }
             memory.add(REQUEST_BYTES + 4L * http.uri().length());
-            checkParameters(route, head);
+            checks.checkParameters(route, head);
             head.params().putAll(found.variables());
             readBody(route, head);
         } catch (RuntimeException e) {
             refuse(e);
-        }
-    }
-
-    private Router.Found route(String method) {
-        return switch (services.router().find(method, Uris.segments(Objects.toString(http.path(), "")))) {
-            case Router.Found found -> found;
-            case Router.Missing(SortedSet<String> allowed) -> {
-                String what = " for uri [" + http.path() + "] and method [" + method + "]";
-                if (allowed.isEmpty()) throw SluiceException.illegalArgument("no handler found" + what);
-                http.response().putHeader(HttpHeaders.ALLOW, String.join(",", allowed));
-                throw new SluiceException(
-                        405, "illegal_argument_exception", "Incorrect HTTP method" + what + ", allowed: " + allowed);
-            }
-        };
-    }
-
-    private void checkParameters(Route route, RestRequest head) {
-        for (String name : head.params().keySet()) {
-            boolean carriesBody = route.takesBody() && (name.equals("source") || name.equals("source_content_type"));
-            if (!route.params().contains(name) && !Presentation.PARAMS.contains(name) && !carriesBody) {
-                throw SluiceException.illegalArgument(
-                        "request [" + http.path() + "] contains unrecognized parameter: [" + name + "]");
-            }
-        }
-        if (route.params().contains("format")) {
-            if ("application/json".equals(http.getHeader(HttpHeaders.ACCEPT)))
-                head.params().putIfAbsent("format", "json");
-        } else if (!head.param("format", "json").equals("json")) {
-            throw SluiceException.illegalArgument("format [" + head.param("format") + "] is not supported. Use json.");
         }
     }
 
@@ -213,7 +177,7 @@ final class Exchange {
     private void run(Route route, RestRequest head, RequestBody incoming) {
         CompletableFuture<RestResponse> outcome;
         try {
-            RestRequest request = withBody(route, head, incoming.decode());
+            RestRequest request = checks.withBody(route, head, incoming.decode());
             memory.arrived();
             if (route.role() != Role.WRITE)
                 memory.add(JsonSize.of(request.body()).treeBytes());
@@ -246,22 +210,6 @@ final class Exchange {
     /** The network's copy, and one more while that is compressed or encrypted. */
     private static long bytesToSend(RestResponse response) {
         return 2L * response.body().length + 1_024;
-    }
-
-    private RestRequest withBody(Route route, RestRequest head, byte[] bytes) {
-        if (bytes.length > 0 && !route.takesBody()) {
-            throw SluiceException.illegalArgument(
-                    "request [" + head.method() + " " + http.path() + "] does not support having a body");
-        }
-        String source = head.param("source");
-        if (source == null) return new RestRequest(head.method(), head.params(), bytes, memory, head.user());
-        if (bytes.length > 0 || route.role() != Role.READ) {
-            throw SluiceException.illegalArgument(
-                    "parameter [source] is only for a request that reads and has no body");
-        }
-        RequestBody.checkType(head.required("source_content_type"));
-        return new RestRequest(
-                head.method(), head.params(), source.getBytes(StandardCharsets.UTF_8), memory, head.user());
     }
 
     /** Its connection is about to be closed, and a client can do more with an answer than with a reset. Any thread may call it. */

@@ -2,6 +2,7 @@ package io.sluice.source;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
+import io.sluice.json.JsonSize;
 import io.sluice.json.RawJson;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,6 +51,11 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
         if ("false".equals(source)) return NONE;
         return new SourceFilter(
                 true, commaList(includes != null || "true".equals(source) ? includes : source), commaList(excludes));
+    }
+
+    /** The memory that {@link #apply} takes for a moment. */
+    public long workingBytes(byte[] source) {
+        return !enabled || equals(ALL) ? 0 : JsonSize.of(source).treeBytes(0);
     }
 
     /** Filters a stored source. The caller checks {@link #enabled} first. */

@@ -89,7 +89,8 @@ public final class Amendments {
         if (pages == other.pages) return 0;
         long bytes = 2L * Long.BYTES * pages.length;
         for (int page = 0; page < pages.length; page++) {
-            boolean shared = pages[page] == Page.EMPTY || (page < other.pages.length && pages[page] == other.pages[page]);
+            boolean shared =
+                    pages[page] == Page.EMPTY || (page < other.pages.length && pages[page] == other.pages[page]);
             if (!shared) bytes += pages[page].heapBytes();
         }
         return bytes;

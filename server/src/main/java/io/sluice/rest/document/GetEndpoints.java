@@ -127,6 +127,11 @@ final class GetEndpoints {
                 .get(gets, request.flag("refresh", false), request.memory())
                 .thenApply(token -> {
                     request.memory().spare(2L * gets.size() * DocumentRequest.ANSWER_BYTES);
+                    request.memory()
+                            .add(gets.stream()
+                                    .mapToLong(GetRequest::workingBytes)
+                                    .max()
+                                    .orElse(0));
                     return answer.apply(presented == null ? null : presented.merge(token));
                 });
     }

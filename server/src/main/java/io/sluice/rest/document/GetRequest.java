@@ -86,6 +86,15 @@ final class GetRequest extends DocumentRequest {
                         + "]");
     }
 
+    /** What filtering its source takes for a moment, if that is much. */
+    long workingBytes() {
+        Document found = found();
+        byte[] source = found == null ? null : found.source();
+        return source == null || source.length < 64 << 10
+                ? 0
+                : effectiveFilter().workingBytes(source);
+    }
+
     /** Naming stored fields turns the source off, unless it is asked for too. */
     SourceFilter effectiveFilter() {
         if (sourceFilter != null) return sourceFilter;

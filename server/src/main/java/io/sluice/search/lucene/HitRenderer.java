@@ -1,5 +1,4 @@
 package io.sluice.search.lucene;
-import io.sluice.json.JsonSize;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.json.Json;
+import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.search.highlight.Highlighter;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class HitRenderer {
     private static final int LARGE_SOURCE_BYTES = 64 << 10;
 
-private final String indexName;
+    private final String indexName;
     private final HitContents contents;
     private final HitFields fields;
     private final @Nullable Highlighter highlighter;
@@ -57,7 +57,7 @@ private final String indexName;
         StoredDocument document =
                 documents.read(hit.doc(), contents.source().enabled() || fields.needsSource() || highlighter != null);
         if (document.source().length > LARGE_SOURCE_BYTES) pulse.holdBriefly(memoryFor(document.source()));
-byte[] source = contents.source().enabled() ? contents.source().apply(document.source()) : Hit.NOT_FETCHED;
+        byte[] source = contents.source().enabled() ? contents.source().apply(document.source()) : Hit.NOT_FETCHED;
         JsonOutput out = new JsonOutput(source.length + 160);
         JsonGenerator json = out.json();
         json.writeStartObject();
@@ -94,7 +94,10 @@ byte[] source = contents.source().enabled() ? contents.source().apply(document.s
     /** The source, and the hit in blocks and joined. Fields and highlights parse it, and a highlighter keeps its tokens. */
     private long memoryFor(byte[] source) {
         boolean parsed = highlighter != null || fields.needsSource();
-        return 3L * source.length + (parsed ? JsonSize.of(source).treeBytes() : 0) + (highlighter != null ? 4L * source.length : 0);
+        return 3L * source.length
+                + contents.source().workingBytes(source)
+                + (parsed ? JsonSize.of(source).treeBytes() : 0)
+                + (highlighter != null ? 4L * source.length : 0);
     }
 
     private static ObjectNode describe(Explanation explanation) {

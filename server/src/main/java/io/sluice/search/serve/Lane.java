@@ -1,5 +1,4 @@
 package io.sluice.search.serve;
-import java.util.concurrent.atomic.AtomicLong;
 
 import io.sluice.capacity.Admission;
 import io.sluice.capacity.LowPriority;
@@ -15,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -192,7 +192,7 @@ public final class Lane implements AutoCloseable {
         private final long queuedNanos = System.nanoTime();
         private final MemoryClaim memory = budget.open();
         private final AtomicLong briefBytes = new AtomicLong();
-private final Work<T> work;
+        private final Work<T> work;
         private final Runnable cleanup;
         private long startedNanos;
         private volatile boolean replaced;

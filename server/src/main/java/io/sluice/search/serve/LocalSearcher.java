@@ -78,7 +78,7 @@ public final class LocalSearcher implements ShardSearcher {
         this.catalog = catalog;
         this.schemas = schemas;
         this.lanes = lanes;
- this.held = new HeldViews(memory.views());
+        this.held = new HeldViews(memory.views());
         this.lucene = new LuceneSearch(memory);
         this.results = new Results(memory.results(), meters);
         for (Cause cause : Cause.values())

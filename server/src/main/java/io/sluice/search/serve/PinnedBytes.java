@@ -1,7 +1,9 @@
 package io.sluice.search.serve;
+
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.index.reader.Position;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,7 +13,6 @@ import java.util.TreeMap;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
-import io.sluice.index.reader.Position;
 
 /**
  * The heap that scrolls and points in time keep alive. A shard's checkpoints share their segments, and the pages of deletes
@@ -46,7 +47,10 @@ final class PinnedBytes {
     }
 
     void add(ShardId shard, CheckpointId checkpoint, IndexReader reader) {
-        NavigableMap<CheckpointId, Pinned> held = shards.computeIfAbsent(shard, _ -> new TreeMap<>(Comparator.comparingLong(CheckpointId::term).thenComparingLong(CheckpointId::number)));
+        NavigableMap<CheckpointId, Pinned> held = shards.computeIfAbsent(
+                shard,
+                _ -> new TreeMap<>(
+                        Comparator.comparingLong(CheckpointId::term).thenComparingLong(CheckpointId::number)));
         if (held.computeIfAbsent(checkpoint, _ -> new Pinned(reader)).leases++ > 0) return;
         recount(held, checkpoint);
         recount(held, held.lowerKey(checkpoint));
@@ -83,7 +87,9 @@ final class PinnedBytes {
             LiveSegment segment = LiveSegment.of(leaf.reader());
             Position shared = positions.get(segment.coreKey().getKey());
             bytes += BYTES_FOR_A_LEAF + (shared == null ? BYTES_FOR_A_CORE : 0);
-            bytes += segment.position().bytesNotSharedWith(shared != null ? shared : segment.position().original());
+            bytes += segment.position()
+                    .bytesNotSharedWith(
+                            shared != null ? shared : segment.position().original());
         }
         return bytes;
     }

@@ -2,8 +2,6 @@ package io.sluice.write.primary;
 
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
-import io.sluice.json.JsonSize;
-import io.sluice.mapping.DocumentParser;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Condition;
 import io.sluice.write.Document;
@@ -205,29 +203,15 @@ final class Batch {
     }
 
     private Decision decide(Operation operation, @Nullable Held current) {
-        if (!memory.tryAdd(memoryFor(operation, current)))
-            return new Decision.Answer(new Outcome.Failed(memory.refusal()));
+        long bytes = WriteMemory.of(
+                operation, current == null ? null : current.document().source());
+        if (!memory.tryAdd(bytes)) return new Decision.Answer(new Outcome.Failed(memory.refusalOf(bytes)));
         try {
             return decider.decide(operation, current);
         } catch (RuntimeException e) {
             LOG.error("a document could not be parsed", e);
             return new Decision.Answer(new Outcome.Failed(SluiceException.mapping("failed to parse: " + e)));
         }
-    }
-
-    /** What the documents take while they are parsed, merged, indexed and logged. */
-    private static long memoryFor(Operation operation, @Nullable Held current) {
-        byte[] old = current == null ? null : current.document().source();
-        return switch (operation.action()) {
-            case Operation.Index index -> memoryFor(index.source()) + (old == null ? 0 : old.length);
-            case Operation.Update update ->
-                memoryFor(update.changes()) + memoryFor(old == null ? update.upsert() : old);
-            case Operation.Delete _, Operation.Get _ -> 0;
-        };
-    }
-
-    private static long memoryFor(byte @Nullable [] source) {
-        return source == null ? 0 : source.length + JsonSize.of(source).treeBytes(2L * DocumentParser.MAX_VALUES);
     }
 
     private Outcome store(int position, Decision.Write write, long term) throws IOException {

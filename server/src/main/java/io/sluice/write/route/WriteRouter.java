@@ -19,7 +19,6 @@ import io.sluice.write.Routing;
 import io.sluice.write.ShardStats;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
-import io.sluice.write.message.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +30,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 
 /** Takes document requests on any node and has the primaries carry them out. Thread-safe, and no call blocks. */
 public final class WriteRouter implements AutoCloseable {
@@ -41,17 +39,9 @@ public final class WriteRouter implements AutoCloseable {
     private static final Duration MAX_MERGE_WAIT = Duration.ofDays(1);
     private static final Duration MAX_STATS_WAIT = Duration.ofSeconds(3);
 
-    /** Waiting for a refresh that is further off than this brings it forward. */
-    private static final long MAX_REFRESH_WAIT_MILLIS = 10_000;
-
-    /** A shard cannot flush while it applies a batch, so a larger share of a request goes as several, in turn. */
-    private static final long MAX_BATCH_BYTES = 3 << 20;
-
-    /** A document that is read is kept, and then written into an answer that exists twice for a moment. */
-    private static final int ANSWER_COPIES = 2;
-
     private final Courier courier;
-    private final DoubtfulRefusals doubtful;
+    private final Share.Services services;
+
     private final LongAdder rejected = new LongAdder();
     private final Clock clock;
     private final Stamps stamps;
@@ -85,8 +75,9 @@ public final class WriteRouter implements AutoCloseable {
         clock = scheduler;
         stamps = new Stamps(scheduler.uniqueNumber());
         courier = new Courier(catalog, cluster, transport, scheduler);
+
         catalog.onChange(next -> stamps.forget(shard -> next.byUuid(shard.indexUuid()) == null));
-        doubtful = new DoubtfulRefusals(new Schemas(catalog));
+        services = new Share.Services(courier, stamps, new DoubtfulRefusals(new Schemas(catalog)), clock);
     }
 
     /** As below, for a caller that has not counted the items' memory. It fails, with a 429, only if none was sent. */
@@ -111,8 +102,7 @@ public final class WriteRouter implements AutoCloseable {
         Outcome[] outcomes = new Outcome[items.size()];
         Map<ShardId, Share> shares = new LinkedHashMap<>();
         for (int i = 0; i < items.size(); i++) {
-            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(items, outcomes, hold, memory))
-                    .positions
+            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(services, items, outcomes, hold, memory))
                     .add(i);
         }
         List<Delivery> first = new ArrayList<>(shares.size());
@@ -125,8 +115,8 @@ public final class WriteRouter implements AutoCloseable {
         courier.deliver(first);
         return all.thenApply(_ -> {
             SortedMap<ShardId, Long> seqNos = new TreeMap<>();
-            shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo));
-            shares.values().forEach(share -> memory.spare(ANSWER_COPIES * share.outcomeBytes));
+            shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo()));
+            shares.values().forEach(Share::spareRoomForAnswer);
             for (Outcome outcome : outcomes) {
                 if (outcome.isRefusal()) rejected.increment();
             }
@@ -214,111 +204,5 @@ public final class WriteRouter implements AutoCloseable {
             deliveries.forEach(delivery -> delivery.reply().completeExceptionally(refusal));
         }
         return deliveries;
-    }
-
-    /** One shard's part of a request. Its steps follow one another, so it needs no lock. */
-    private final class Share {
-        private final List<Item> items;
-        private final Outcome[] outcomes;
-        private final Duration hold;
-        private final MemoryClaim memory;
-        private final List<Integer> positions = new ArrayList<>();
-        private int answered;
-        private long outcomeBytes;
-        private long maxSeqNo = -1;
-
-        Share(List<Item> items, Outcome[] outcomes, Duration hold, MemoryClaim memory) {
-            this.memory = memory;
-            this.items = items;
-            this.outcomes = outcomes;
-            this.hold = hold;
-        }
-
-        CompletableFuture<Void> send(Delivery.Patience patience, Consumer<Delivery> sender) {
-            Item first = items.get(positions.get(answered));
-            List<Operation> batch = nextBatch();
-            Stamp stamp = first.operation().writes() ? stamps.open(first.shard()) : null;
-            ShardRequest request = stamp == null
-                    ? new ShardRequest.Reads(batch)
-                    : new ShardRequest.Writes(stamp, first.index().mappingVersion(), batch);
-            Delivery delivery = new Delivery(first.index().name(), first.shard(), request, patience);
-            CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
-                if (stamp != null) stamps.finish(first.shard(), stamp);
-                if (reply instanceof ShardReply.Done done) {
-                    take(done, stamp != null, delivery.wasInDoubt());
-                } else {
-                    failRest(batch.size(), (SluiceException) failure);
-                }
-                return null;
-            });
-            sender.accept(delivery);
-            return settled.thenCompose(_ -> answered == positions.size()
-                    ? CompletableFuture.completedFuture(null)
-                    : send(Delivery.Patience.from(clock, hold, MAX_WAIT), next -> courier.deliver(List.of(next))));
-        }
-
-        private void take(ShardReply.Done done, boolean wrote, boolean inDoubt) {
-            maxSeqNo = done.maxSeqNo();
-            long bytes =
-                    done.outcomes().stream().mapToLong(Outcome::contentBytes).sum();
-            boolean room = bytes == 0 || memory.tryAdd((1 + ANSWER_COPIES) * bytes);
-            // What came of a write must be told, but no more are sent.
-            if (!room && wrote) memory.force((1 + ANSWER_COPIES) * bytes);
-            if (room || wrote) {
-                outcomeBytes += bytes;
-                for (Outcome outcome : done.outcomes()) {
-                    int position = positions.get(answered++);
-                    outcomes[position] = inDoubt ? doubtful.amend(items.get(position), outcome) : outcome;
-                }
-            }
-            if (!room) failRest(0, memory.refusal());
-            else if (done.outcomes().getLast() instanceof Outcome.Failed last && last.isRefusal())
-                failRest(0, last.cause());
-        }
-
-        private List<Operation> nextBatch() {
-            List<Operation> batch = new ArrayList<>();
-            long bytes = 0;
-            for (int i = answered; i < positions.size() && bytes < MAX_BATCH_BYTES; i++) {
-                batch.add(items.get(positions.get(i)).operation());
-                bytes += batch.getLast().costBytes();
-            }
-            return batch;
-        }
-
-        /** Later batches are not sent, or they would overtake the client's retry of this one. */
-        private void failRest(int sent, SluiceException cause) {
-            SluiceException unsent = cause.status() < 500
-                    ? cause
-                    : Delivery.unavailable(
-                            "this item was not sent, after earlier ones for its shard got no answer, and the write was not saved");
-            for (int i = 0; answered < positions.size(); i++)
-                outcomes[positions.get(answered++)] = new Outcome.Failed(i < sent ? cause : unsent);
-        }
-
-        CompletableFuture<Void> awaitVisible(Refresh refresh) {
-            if (refresh == Refresh.NO || positions.stream().noneMatch(i -> outcomes[i] instanceof Outcome.Written)) {
-                return CompletableFuture.completedFuture(null);
-            }
-            Item first = items.get(positions.getFirst());
-            long interval = first.index().refreshMillis();
-            boolean publishNow = refresh == Refresh.NOW || interval < 0 || interval > MAX_REFRESH_WAIT_MILLIS;
-            Delivery delivery = new Delivery(
-                    first.index().name(),
-                    first.shard(),
-                    new ShardRequest.AwaitVisible(maxSeqNo, publishNow),
-                    Delivery.Patience.from(clock, MAX_WAIT, MAX_WAIT));
-            courier.deliver(List.of(delivery));
-            return delivery.reply().handle((_, failure) -> {
-                if (failure != null) {
-                    Outcome unseen = new Outcome.Failed(Delivery.unavailable(
-                            "the write was saved, but searches may not show it yet: " + failure.getMessage()));
-                    for (int i : positions) {
-                        if (outcomes[i] instanceof Outcome.Written) outcomes[i] = unseen;
-                    }
-                }
-                return null;
-            });
-        }
     }
 }

@@ -1,19 +1,20 @@
 package io.sluice.search.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
-import io.sluice.mapping.field.IndexRules;
+import io.sluice.search.RigShard;
 import io.sluice.search.message.Task;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.sluice.search.RigShard;
 
 final class HeldViewsTest {
     private static final ShardId SHARD = new ShardId("u", 0);
@@ -22,11 +23,16 @@ final class HeldViewsTest {
 
     @Test
     void viewsOfAChangingShardAreRefusedAtTheLimitUntilSomeEnd(@TempDir Path folder) throws IOException {
-        Schema schema = Schema.of(Json.object(), (ObjectNode) Json.parse("{\"properties\":{\"n\":{\"type\":\"long\"}}}".getBytes(StandardCharsets.UTF_8)));
-        try (IndexResources resources = new IndexResources(); RigShard shard = new RigShard(folder, resources, schema)) {
+        Schema schema = Schema.of(Json.object(), (ObjectNode)
+                Json.parse("{\"properties\":{\"n\":{\"type\":\"long\"}}}".getBytes(StandardCharsets.UTF_8)));
+        try (IndexResources resources = new IndexResources();
+                RigShard shard = new RigShard(folder, resources, schema)) {
             for (int id = 0; id < 500; id++) shard.put("id" + id, "{\"n\":0}");
             shard.publish();
-            for (int lease = 0; lease < 1_000; lease++) assertThat(tryHold(shard, "same" + lease)).as("one checkpoint counts once").isTrue();
+            for (int lease = 0; lease < 1_000; lease++)
+                assertThat(tryHold(shard, "same" + lease))
+                        .as("one checkpoint counts once")
+                        .isTrue();
 
             int leases = 0;
             do {

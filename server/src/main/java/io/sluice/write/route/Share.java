@@ -1,0 +1,151 @@
+package io.sluice.write.route;
+
+import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.runtime.Clock;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.Stamp;
+import io.sluice.write.route.WriteRouter.Item;
+import io.sluice.write.route.WriteRouter.Refresh;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One shard's part of a request. Its steps follow one another, so it needs no lock. */
+final class Share {
+    /** Waiting for a refresh that is further off than this brings it forward. */
+    private static final long MAX_REFRESH_WAIT_MILLIS = 10_000;
+
+    /** A shard cannot flush while it applies a batch, so a larger share of a request goes as several, in turn. */
+    private static final long MAX_BATCH_BYTES = 3 << 20;
+
+    /** A document that is read is kept, and then written into an answer that exists twice for a moment. */
+    private static final int ANSWER_COPIES = 2;
+
+    /** What all shares have from their router. */
+    record Services(Courier courier, Stamps stamps, DoubtfulRefusals doubtful, Clock clock) {}
+
+    private final Services router;
+    private final List<Item> items;
+    private final Outcome[] outcomes;
+    private final Duration hold;
+    private final MemoryClaim memory;
+    private final List<Integer> positions = new ArrayList<>();
+    private int answered;
+    private long outcomeBytes;
+    private long maxSeqNo = -1;
+
+    Share(Services router, List<Item> items, Outcome[] outcomes, Duration hold, MemoryClaim memory) {
+        this.router = router;
+        this.memory = memory;
+        this.items = items;
+        this.outcomes = outcomes;
+        this.hold = hold;
+    }
+
+    void add(int position) {
+        positions.add(position);
+    }
+
+    long maxSeqNo() {
+        return maxSeqNo;
+    }
+
+    /** Call it once every outcome is here. */
+    void spareRoomForAnswer() {
+        memory.spare(ANSWER_COPIES * outcomeBytes);
+    }
+
+    CompletableFuture<Void> send(Delivery.Patience patience, Consumer<Delivery> sender) {
+        Item first = items.get(positions.get(answered));
+        List<Operation> batch = nextBatch();
+        Stamp stamp = first.operation().writes() ? router.stamps().open(first.shard()) : null;
+        ShardRequest request = stamp == null
+                ? new ShardRequest.Reads(batch)
+                : new ShardRequest.Writes(stamp, first.index().mappingVersion(), batch);
+        Delivery delivery = new Delivery(first.index().name(), first.shard(), request, patience);
+        CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
+            if (stamp != null) router.stamps().finish(first.shard(), stamp);
+            if (reply instanceof ShardReply.Done done) {
+                take(done, stamp != null, delivery.wasInDoubt());
+            } else {
+                failRest(batch.size(), (SluiceException) failure);
+            }
+            return null;
+        });
+        sender.accept(delivery);
+        return settled.thenCompose(_ -> answered == positions.size()
+                ? CompletableFuture.completedFuture(null)
+                : send(
+                        Delivery.Patience.from(router.clock(), hold, WriteRouter.MAX_WAIT),
+                        next -> router.courier().deliver(List.of(next))));
+    }
+
+    private void take(ShardReply.Done done, boolean wrote, boolean inDoubt) {
+        maxSeqNo = done.maxSeqNo();
+        long bytes = done.outcomes().stream().mapToLong(Outcome::contentBytes).sum();
+        boolean room = bytes == 0 || memory.tryAdd((1 + ANSWER_COPIES) * bytes);
+        // What came of a write must be told, but no more are sent.
+        if (!room && wrote) memory.force((1 + ANSWER_COPIES) * bytes);
+        if (room || wrote) {
+            outcomeBytes += bytes;
+            for (Outcome outcome : done.outcomes()) {
+                int position = positions.get(answered++);
+                outcomes[position] = inDoubt ? router.doubtful().amend(items.get(position), outcome) : outcome;
+            }
+        }
+        if (!room) failRest(0, memory.refusal());
+        else if (done.outcomes().getLast() instanceof Outcome.Failed last && last.isRefusal())
+            failRest(0, last.cause());
+    }
+
+    private List<Operation> nextBatch() {
+        List<Operation> batch = new ArrayList<>();
+        long bytes = 0;
+        for (int i = answered; i < positions.size() && bytes < MAX_BATCH_BYTES; i++) {
+            batch.add(items.get(positions.get(i)).operation());
+            bytes += batch.getLast().costBytes();
+        }
+        return batch;
+    }
+
+    /** Later batches are not sent, or they would overtake the client's retry of this one. */
+    private void failRest(int sent, SluiceException cause) {
+        SluiceException unsent = cause.status() < 500
+                ? cause
+                : Delivery.unavailable(
+                        "this item was not sent, after earlier ones for its shard got no answer, and the write was not saved");
+        for (int i = 0; answered < positions.size(); i++)
+            outcomes[positions.get(answered++)] = new Outcome.Failed(i < sent ? cause : unsent);
+    }
+
+    CompletableFuture<Void> awaitVisible(Refresh refresh) {
+        if (refresh == Refresh.NO || positions.stream().noneMatch(i -> outcomes[i] instanceof Outcome.Written)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Item first = items.get(positions.getFirst());
+        long interval = first.index().refreshMillis();
+        boolean publishNow = refresh == Refresh.NOW || interval < 0 || interval > MAX_REFRESH_WAIT_MILLIS;
+        Delivery delivery = new Delivery(
+                first.index().name(),
+                first.shard(),
+                new ShardRequest.AwaitVisible(maxSeqNo, publishNow),
+                Delivery.Patience.from(router.clock(), WriteRouter.MAX_WAIT, WriteRouter.MAX_WAIT));
+        router.courier().deliver(List.of(delivery));
+        return delivery.reply().handle((_, failure) -> {
+            if (failure != null) {
+                Outcome unseen = new Outcome.Failed(Delivery.unavailable(
+                        "the write was saved, but searches may not show it yet: " + failure.getMessage()));
+                for (int i : positions) {
+                    if (outcomes[i] instanceof Outcome.Written) outcomes[i] = unseen;
+                }
+            }
+            return null;
+        });
+    }
+}
