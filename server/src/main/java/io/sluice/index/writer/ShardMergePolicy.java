@@ -17,10 +17,13 @@ import org.apache.lucene.util.InfoStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lucene's tiered policy, with two changes for a shard whose every new segment is shipped.
+ * Lucene's tiered policy, with three changes for a shard whose every new segment is shipped.
  *
  * <p>Deletes in a segment below the floor cause no merge. Such a segment is merged soon for its size, and a small shard
  * that is updated often would otherwise be rewritten whole every few seconds.
+ *
+ * <p>A merge below the floor leaves out a segment that is far larger than the rest together, which Lucene would ship again
+ * with every few flushes.
  *
  * <p>A merge of a few megabytes is cut down to its smallest segments. Its result would be too small to be worth requests
  * of its own, and large enough to delay the refresh that carried it. The others wait until they add up to more.
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardMergePolicy extends FilterMergePolicy {
     /** A high floor folds one-second flushes away early: each segment costs searches more than merging it does. */
     private static final int FLOOR_MB = 16;
+
+    /** A lower ratio leaves so many segments that nearly every flush must be merged at once. */
+    private static final int FAR_LARGER = 4;
 
     private static final long LIGHT_BYTES = 2 << 20;
     private static final long WORTH_A_REQUEST_BYTES = 6 << 20;
@@ -46,8 +52,25 @@ final class ShardMergePolicy extends FilterMergePolicy {
         MergeSpecification planned = super.findMerges(trigger, segments, new WithoutSmallDeletes(context));
         if (planned == null) return null;
         MergeSpecification kept = new MergeSpecification();
-        for (OneMerge merge : planned.merges) kept.add(lightened(merge));
+        for (OneMerge merge : planned.merges) kept.add(lightened(evened(merge)));
         return kept;
+    }
+
+    /** It goes by documents, since a flush takes several times the bytes that it adds to a merge. */
+    private static OneMerge evened(OneMerge merge) throws IOException {
+        for (SegmentCommitInfo segment : merge.segments) {
+            if (segment.sizeInBytes() >= FLOOR_MB << 20) return merge;
+        }
+        List<SegmentCommitInfo> smallestFirst = new ArrayList<>(merge.segments);
+        smallestFirst.sort(Comparator.comparingInt(segment -> segment.info.maxDoc()));
+        List<SegmentCommitInfo> kept = new ArrayList<>();
+        long docs = 0;
+        for (SegmentCommitInfo segment : smallestFirst) {
+            if (kept.size() >= 2 && segment.info.maxDoc() > FAR_LARGER * docs) break;
+            kept.add(segment);
+            docs += segment.info.maxDoc();
+        }
+        return new OneMerge(kept);
     }
 
     private static OneMerge lightened(OneMerge merge) throws IOException {
