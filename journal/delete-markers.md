@@ -13,7 +13,8 @@ A migration needs them for days.
 
 The newest 16 KiB stay in the manifest, so a shard with ordinary traffic never makes a file. Files merge as a binary counter does, up to 2 MiB,
 because the merge runs inside a write and the file travels inside a refresh. The price is that a write of an *absent* id searches
-every file, one for each 60,000 markers or so. A Bloom filter for each file would cut that, and was not needed.
+every file, one for each 45,000 markers or so. With 3 million markers in one shard (65 files, 87 MB), empty documents with new ids went in at 32,000 to 35,000 a second, against
+37,000 to 38,000 with none, on a machine that was busy with other work. A Bloom filter for each file would cut that, and was not needed.
 
 Two things that the first design got wrong:
 

@@ -26,3 +26,10 @@ Only the command can know that two lines share an id, since they go to different
 A feed with internal versions cannot be compared with an export. The old cluster's `_version` restarts at 1 a minute after a delete. Its `_seq_no` never does, but
 two of them cannot be compared once an id has changed shards, and the feed would have to pass it on. What works with no change to the feed is to
 load every line at external version 0: any write or delete that the new index has seen has a version of at least 1, and wins.
+
+## Measured
+
+- **Cost.** 400,000 lines with ids, routing keys and versions, three runs each in turn on a busy machine: 24,200 to 27,600 lines a second with release 0.1.0's command, and
+  24,600 to 25,100 with this one, which took about 30% more CPU.
+- **The recipe**, from OpenSearch 3.5.0 with 200,000 items and internal versions. The feed made 127,600 changes, of which 50,906 were deletes. The load began 80 s after the export ended, and each
+  of the three nodes was killed once, one of them during the load. Both clusters ended with the same 162,298 documents.

@@ -190,9 +190,8 @@ function drawWorst(copies) {
 
 function nodeState(node) {
   if (!node.answers) return marked("missing", "no answer");
-  const problems = node.problems.map((problem) => element("p", { className: "note" }, problem));
-  if (node.store_failing_millis > 3000) return [...marked("refusing", "cannot reach the store"), ...problems];
-  if (problems.length > 0) return [...marked("refusing", "has a problem"), ...problems];
+  if (node.store_failing_millis > 3000) return marked("refusing", "cannot reach the store");
+  if (node.problems.length > 0) return marked("refusing", "has a problem");
   if (node.draining) return marked("loading", "draining");
   return marked("fresh", node.name === cluster.controller ? "controller" : "up");
 }
@@ -216,6 +215,9 @@ function drawNodes() {
     ]);
   byId("nodes").replaceChildren(
     table(["Node", "State", "Zone", "Primaries", "Copies", "Store requests a second", "Disk"], rows),
+    ...cluster.nodes.flatMap((node) =>
+      (node.problems ?? []).map((problem) => element("p", { className: "note" }, `${node.name}: ${problem}`)),
+    ),
   );
 }
 

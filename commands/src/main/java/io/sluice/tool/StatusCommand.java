@@ -44,6 +44,10 @@ public final class StatusCommand implements Callable<Integer> {
         System.out.println(Text.table(
                 List.of("node", "state", "zone", "primaries", "copies", "store requests/s", "disk free"),
                 cluster.path("nodes").valueStream().map(StatusCommand::nodeRow)));
+        for (JsonNode node : cluster.path("nodes")) {
+            for (JsonNode problem : node.path("problems"))
+                System.out.println(Text.printable(node.path("name").asText() + ": " + problem.asText()));
+        }
         System.out.println("\n"
                 + Text.table(
                         List.of(
@@ -65,15 +69,12 @@ public final class StatusCommand implements Callable<Integer> {
         String zone = node.path("zone").asText();
         if (!node.path("answers").asBoolean()) return List.of(name, "no answer", zone, "-", "-", "-", "-");
         String state = node.path("draining").asBoolean() ? "draining" : "up";
+        if (!node.path("problems").isEmpty()) state = "has a problem";
+        if (node.path("store_failing_millis").asLong() > HEALTHY_LAG_MILLIS) state = "cannot reach the store";
         double share = node.path("request_share").asDouble();
         return List.of(
                 name,
-                node.path("problems")
-                        .path(0)
-                        .asText(
-                                node.path("store_failing_millis").asLong() > HEALTHY_LAG_MILLIS
-                                        ? "cannot reach the store"
-                                        : state),
+                state,
                 zone,
                 node.path("primaries"),
                 node.path("copies"),

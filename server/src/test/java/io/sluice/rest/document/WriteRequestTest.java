@@ -1,0 +1,30 @@
+package io.sluice.rest.document;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.json.RawJson;
+import io.sluice.write.Outcome;
+import io.sluice.write.Revision;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriteRequestTest {
+    /** So it is after a retry that finds the document changed again, since a receipt holds no source. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUpdateThatCannotShowTheSourceItWasAskedForSaysThatItWasSaved(boolean asked) {
+        WriteRequest update = new WriteRequest(WriteRequest.Verb.UPDATE);
+        update.set("_index", "items");
+        update.set("_id", "a");
+        update.finish(RawJson.of(("{\"doc\": {}, \"_source\": " + asked + "}").getBytes(StandardCharsets.UTF_8)));
+        update.outcome = new Outcome.Written(Outcome.Result.UPDATED, new Revision(2, 1, 1), null);
+
+        if (asked)
+            assertThat(update.error())
+                    .hasMessageContaining("was saved")
+                    .extracting("status")
+                    .isEqualTo(503);
+        else assertThat(update.error()).isNull();
+    }
+}
