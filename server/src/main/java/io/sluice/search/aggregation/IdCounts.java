@@ -3,13 +3,14 @@ package io.sluice.search.aggregation;
 import io.sluice.search.column.Batch;
 import io.sluice.search.column.PackedTerms;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.util.LongHeap;
 
 /** A count for each term id: in a hash table while few have been counted, and then in an array. */
 final class IdCounts {
     /** Clearing and reading so many slots of an array costs about as much as one step in the table. */
-    private static final int SLOTS_PER_HASHING = 16;
+    private static final int SLOTS_PER_HASHING = 48;
 
     private static final int BYTES_PER_HASHED = 24;
 
@@ -23,6 +24,7 @@ final class IdCounts {
     private int[] all = {};
     private int highestId;
     private long hashings;
+    private long chargedBytes;
 
     /** No count can be further from zero. */
     private long documents;
@@ -38,13 +40,14 @@ final class IdCounts {
     void count(PackedTerms column, Batch batch) {
         documents += batch.size;
         if (usesArray(column.highestId(), batch.size)) column.count(batch, all);
-        else column.forEachId(batch, id -> hash(id, 1));
+        else column.forEachId(batch, id -> few.addTo(id, 1));
+        charge(all.length);
     }
 
     void add(IdCounts other, int sign) {
         documents += other.documents;
-        if (!usesArray(other.highestId, other.all.length + other.few.size())) {
-            other.forEach((id, count) -> hash(id, sign * count));
+        if (!usesArray(other.highestId, other.size(workspace.isForKeeping()))) {
+            other.forEach((id, count) -> few.addTo(id, sign * count));
         } else if (other.all.length == 0) {
             other.forEach((id, count) -> all[id] += sign * count);
         } else {
@@ -52,20 +55,31 @@ final class IdCounts {
             int[] theirs = other.all;
             for (int id = 0; id < theirs.length; id++) mine[id] += sign * theirs[id];
         }
+        charge(all.length);
     }
 
-    private void hash(int id, int count) {
-        int before = few.size();
-        few.addTo(id, count);
-        if (few.size() > before) workspace.charge(BYTES_PER_HASHED);
+    /** How many counts there are, or more if time matters more than room. */
+    private int size(boolean exactly) {
+        if (!exactly) return all.length + few.size();
+        int size = few.size();
+        for (int count : all) size += count == 0 ? 0 : 1;
+        return size;
     }
 
+    private void charge(long slots) {
+        long bytes = Integer.BYTES * slots + (long) BYTES_PER_HASHED * few.size();
+        workspace.charge(bytes - chargedBytes);
+        chargedBytes = bytes;
+    }
+
+    /** Counts that are kept take the form that is smaller, and others the one that is quicker. */
     private boolean usesArray(int highest, int steps) {
         highestId = Math.max(highestId, highest);
-        hashings += steps;
-        if (all.length == 0 && hashings <= highestId / SLOTS_PER_HASHING) return false;
+        hashings = (workspace.isForKeeping() ? few.size() : hashings) + steps;
+        int slotsPerHashing = workspace.isForKeeping() ? BYTES_PER_HASHED / Integer.BYTES : SLOTS_PER_HASHING;
+        if (all.length == 0 && hashings <= highestId / slotsPerHashing) return false;
         if (all.length <= highestId) {
-            workspace.charge(Integer.BYTES * (highestId + 1L - all.length) - (long) BYTES_PER_HASHED * few.size());
+            charge(highestId + 1L);
             all = Arrays.copyOf(all, highestId + 1);
             for (IntIntHashMap.IntIntCursor entry : few) all[entry.key] += entry.value;
             few = new IntIntHashMap();
@@ -95,9 +109,11 @@ final class IdCounts {
     long leastOfTop(int size) {
         if (size >= all.length + few.size()) return Long.MIN_VALUE;
         LongHeap top = new LongHeap(size, 0);
-        forEach((_, count) -> {
-            if (count > top.top()) top.updateTop(count);
-        });
+        for (int[] counts : List.of(all, few.values().toArray())) {
+            for (int count : counts) {
+                if (count > top.top()) top.updateTop(count);
+            }
+        }
         return top.top();
     }
 }

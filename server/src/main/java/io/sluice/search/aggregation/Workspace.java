@@ -65,6 +65,10 @@ public final class Workspace {
         return new Workspace(Long.MAX_VALUE);
     }
 
+    boolean isForKeeping() {
+        return limitBytes == Long.MAX_VALUE;
+    }
+
     public synchronized long usedBytes() {
         return usedBytes;
     }

@@ -60,13 +60,20 @@ public final class Batch {
         numbersOf = null;
     }
 
-    /** A copy to narrow down, which the next call overwrites. */
-    public Batch copy() {
+    /** An empty one, which the next call of this or {@link #copy} overwrites. */
+    Batch part() {
         if (part == null) part = new Batch();
-        if (part.docs.length < size) part.docs = new int[docs.length];
-        System.arraycopy(docs, 0, part.docs, 0, size);
-        part.size = size;
+        part.size = 0;
         return part;
+    }
+
+    /** A copy to narrow down, likewise. */
+    public Batch copy() {
+        Batch copy = part();
+        if (copy.docs.length < size) copy.docs = new int[docs.length];
+        System.arraycopy(docs, 0, copy.docs, 0, size);
+        copy.size = size;
+        return copy;
     }
 
     /** Room for a code for each document, which the next reader overwrites. */

@@ -80,27 +80,28 @@ public final class PackedTerms {
 
     /** Adds one to the count of each id of each document. */
     public void count(Batch batch, int[] counts) {
-        if (starts == null) {
-            ids.count(batch.docs, batch.size, counts);
-            return;
-        }
-        long[] firsts = batch.codes();
-        starts.gather(batch.docs, batch.size, firsts);
-        for (int i = 0; i < batch.size; i++) {
-            int end = (int) starts.get(batch.docs[i] + 1);
-            for (int at = (int) firsts[i]; at < end; at++) counts[(int) ids.get(at)]++;
-        }
+        Batch places = placesOf(batch);
+        ids.count(places.docs, places.size, counts);
     }
 
     /** For fewer documents than would repay an array of counts. */
     public void forEachId(Batch batch, IntConsumer action) {
-        long[] found = batch.codes();
-        (starts == null ? ids : starts).gather(batch.docs, batch.size, found);
+        Batch places = placesOf(batch);
+        long[] found = places.codes();
+        ids.gather(places.docs, places.size, found);
+        for (int i = 0; i < places.size; i++) action.accept((int) found[i]);
+    }
+
+    /** Where the documents' ids are. Listing them first lets many reads of memory be under way at once. */
+    private Batch placesOf(Batch batch) {
+        if (starts == null) return batch;
+        long[] firsts = batch.codes();
+        starts.gather(batch.docs, batch.size, firsts);
+        Batch places = batch.part();
         for (int i = 0; i < batch.size; i++) {
-            if (starts == null) action.accept((int) found[i]);
-            else
-                for (int at = (int) found[i]; at < starts.get(batch.docs[i] + 1); at++)
-                    action.accept((int) ids.get(at));
+            int end = (int) starts.get(batch.docs[i] + 1);
+            for (int at = (int) firsts[i]; at < end; at++) places.add(at);
         }
+        return places;
     }
 }

@@ -26,6 +26,11 @@ public final class SegmentColumns {
 
     private static final int LEAST_BYTES_PER_TERM = 24;
 
+    /** With more, nearly every value that is read from the file has its term looked up there too. */
+    private static final int MANY_TERMS = 16_384;
+
+    private static final int READS_PER_TERM_LOOKED_UP = 16;
+
     /** A column is taken back to an older view only for a search that reads one value in so many of it at once. */
     private static final int DOCS_PER_READ_TO_GO_BACK = 4_096;
 
@@ -109,9 +114,9 @@ public final class SegmentColumns {
         Key key = new Key(LiveSegment.of(leaf).coreKey().getKey(), field, dictionary.identity);
         Entry entry = cache.get(key, _ -> Entry.of(null, 0));
         if (entry.values() instanceof PackedTerms known) return new Terms(known, dictionary);
-        if (!isDue(entry, leaf, wanted)
-                || DocValues.getSortedSet(leaf, field).getValueCount() > maxColumnBytes / LEAST_BYTES_PER_TERM)
-            return null;
+        long terms = DocValues.getSortedSet(leaf, field).getValueCount();
+        long reads = (long) wanted * (terms > MANY_TERMS ? READS_PER_TERM_LOOKED_UP : 1);
+        if (terms > maxColumnBytes / LEAST_BYTES_PER_TERM || !isDue(entry, leaf, reads)) return null;
         PackedTerms made = PackedTerms.of(leaf, field, dictionary, maxColumnBytes);
         // A full one may hold mostly terms that are long gone, so it starts again. Its columns are then never found.
         cache.asMap().computeIfPresent(fieldKey, (_, now) -> {
@@ -128,7 +133,7 @@ public final class SegmentColumns {
     }
 
     /** True only for the search that passes the mark, so a field that does not fit is tried once. */
-    private static boolean isDue(Entry entry, LeafReader segment, int wanted) {
+    private static boolean isDue(Entry entry, LeafReader segment, long wanted) {
         int mark = Thresholds.size(segment.maxDoc(), 1);
         long before = entry.readFromFile().getAndAdd(wanted);
         return before < mark && before + wanted >= mark;
