@@ -95,8 +95,7 @@ final class IdCounts {
         return count;
     }
 
-    /** Passes each count that is not zero. */
-    void forEach(Visitor visitor) {
+    private void forEach(Visitor visitor) {
         for (IntIntHashMap.IntIntCursor entry : few) {
             if (entry.value != 0) visitor.accept(entry.key, entry.value);
         }
@@ -105,15 +104,31 @@ final class IdCounts {
         }
     }
 
-    /** The least of the so many greatest counts, or less. */
-    long leastOfTop(int size) {
-        if (size >= all.length + few.size()) return Long.MIN_VALUE;
-        LongHeap top = new LongHeap(size, 0);
+    /** The least of the so many greatest counts, and at least one. */
+    int leastOfTop(int size) {
+        if (size >= all.length + few.size()) return 1;
+        LongHeap top = new LongHeap(size, 1);
         for (int[] counts : List.of(all, few.values().toArray())) {
             for (int count : counts) {
                 if (count > top.top()) top.updateTop(count);
             }
         }
-        return top.top();
+        return (int) top.top();
+    }
+
+    /** Passes the counts from {@code least} up, which is above zero, and returns the sum of the others. */
+    long forEachFrom(int least, Visitor visitor) {
+        long sum = 0;
+        for (IntIntHashMap.IntIntCursor entry : few) {
+            if (entry.value >= least) visitor.accept(entry.key, entry.value);
+            else sum += entry.value;
+        }
+        int[] counts = all;
+        for (int id = 0; id < counts.length; id++) {
+            int count = counts[id];
+            if (count >= least) visitor.accept(id, count);
+            else sum += count;
+        }
+        return sum;
     }
 }

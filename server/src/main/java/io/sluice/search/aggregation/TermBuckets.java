@@ -18,12 +18,6 @@ class TermBuckets {
     /** What ids stand for, and which of those terms count. */
     private record Ids(TermIds dictionary, KeywordColumn column, Predicate<Object> wanted, IdCounts counts) {}
 
-    /** The terms that were left without a bucket. */
-    static final class Rest {
-        boolean any;
-        long documents;
-    }
-
     final Workspace workspace;
     final Map<Object, Bucket> buckets = new HashMap<>();
     final List<Postponed> postponed = new ArrayList<>(0);
@@ -54,7 +48,7 @@ class TermBuckets {
     private IdCounts countsFor(TermIds dictionary, KeywordColumn column, Predicate<Object> wanted, long documents) {
         if (ids != null
                 && (!ids.dictionary().equals(dictionary) || ids.counts().documents() + documents > Integer.MAX_VALUE))
-            settle(Integer.MAX_VALUE, 0);
+            settle(Integer.MAX_VALUE);
         if (ids == null) {
             workspace.noteUseOf(dictionary);
             ids = new Ids(dictionary, column, wanted, new IdCounts(workspace));
@@ -76,12 +70,10 @@ class TermBuckets {
     }
 
     /**
-     * Turns ids into buckets, all but those that cannot be among so many with the most documents.
-     *
-     * @param leastCount the fewest documents of a term that the rest includes
+     * Turns ids into buckets, all but those that cannot be among so many with the most documents. Returns the documents of those.
      */
-    final Rest settle(int size, int leastCount) {
-        Rest rest = new Rest();
+    final long settle(int size) {
+        long rest = 0;
         Ids counted = ids;
         ids = null;
         if (counted != null) {
@@ -93,12 +85,9 @@ class TermBuckets {
                 if (key instanceof String term)
                     bucket.count += counts.take(counted.dictionary().find(term));
             });
-            long needed = counts.leastOfTop(size);
-            counts.forEach((id, count) -> {
-                if (count >= needed) count(counted, counted.dictionary().term(id), count);
-                else if (count >= leastCount) rest.documents += count;
-                rest.any |= count < needed;
-            });
+            rest = counts.forEachFrom(
+                    counts.leastOfTop(size),
+                    (id, count) -> count(counted, counted.dictionary().term(id), count));
         }
         buckets.values().removeIf(bucket -> bucket.count == 0);
         return rest;

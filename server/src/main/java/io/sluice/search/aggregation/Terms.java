@@ -181,15 +181,16 @@ final class Terms implements Aggregation {
         @Override
         public void writeTo(Encoder out, boolean whole) {
             int leastCount = whole ? minCount : nodeMinCount;
-            boolean mostDocumentsWin = order.leader() == BucketOrder.Leader.MOST_DOCUMENTS && !filtered && minCount > 0;
-            Rest rest = settle(mostDocumentsWin ? nodeSize : Integer.MAX_VALUE, leastCount);
+            boolean mostDocumentsWin =
+                    order.leader() == BucketOrder.Leader.MOST_DOCUMENTS && !filtered && minCount > 0 && leastCount <= 1;
+            long rest = settle(mostDocumentsWin ? nodeSize : Integer.MAX_VALUE);
             if (minCount == 0) workspace.knownKeys(Terms.this).forEach(this::bucket);
             List<Map.Entry<Object, Bucket>> top = order.top(buckets, whole ? size : nodeSize, leastCount);
             Postponed.replay(postponed, top);
             postponed.clear();
-            out.number(rest.documents + documentsOutside(top, leastCount));
+            out.number(rest + documentsOutside(top, leastCount));
             out.number(
-                    whole || (buckets.size() <= nodeSize && !rest.any) || top.isEmpty()
+                    whole || (buckets.size() <= nodeSize && rest == 0) || top.isEmpty()
                             ? 0
                             : errorAfter(top.getLast().getValue()));
             out.list(top, (entry, _) -> {
