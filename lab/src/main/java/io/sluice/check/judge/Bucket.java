@@ -32,6 +32,9 @@ final class Bucket {
 
     private record Use(Timeline timeline, Timeline.Published checkpoint) {}
 
+    /** The first owner of a restored shard is a writer that never ran, and so has no log. */
+    private static final String RESTORE = "restore-";
+
     private final Verdict verdict;
     private final Limits limits;
     private final Map<Located, Manifest> manifests = new HashMap<>();
@@ -174,8 +177,10 @@ final class Bucket {
         released |= head != null
                 && head.forfeits().contains(new Event.Forfeit(owner.shard(), previous.term()))
                 && (timeline.published.isEmpty() || timeline.published.lastKey().term() < previous.term());
-        boolean sealed = head != null && head.sealed() && seals.containsKey(previous.writer());
-        CheckpointId latest = timeline.published.isEmpty() ? CheckpointId.NONE : timeline.published.lastKey();
+        boolean sealed = head != null
+                && head.sealed()
+                && (seals.containsKey(previous.writer()) || previous.writer().startsWith(RESTORE));
+        CheckpointId latest = timeline.published.isEmpty() ? timeline.origin() : timeline.published.lastKey();
         // A term that has published nothing has taken no write, so its own node may end it without a seal.
         boolean fenced = owner.tombstone()
                 ? released || sealed || latest.term() < previous.term()

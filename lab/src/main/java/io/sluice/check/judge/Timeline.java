@@ -43,6 +43,11 @@ final class Timeline {
         return owners.isEmpty() ? null : owners.lastEntry().getValue();
     }
 
+    /** The checkpoint that it was restored from, if any. */
+    CheckpointId origin() {
+        return owners.firstEntry().getValue().base();
+    }
+
     boolean deleted() {
         Owner owner = owner();
         return owner != null && owner.tombstone();

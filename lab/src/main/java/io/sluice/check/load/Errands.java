@@ -122,23 +122,34 @@ final class Errands {
         return calls.values().stream().allMatch(call -> call.status() / 100 == 2);
     }
 
-    /** Records the ids that a query finds, each with its score. */
-    Answer read(Http node, String index, String query, long completeUntil) {
+    /** Sets a document's {@code n} to 1, which changes its mark. */
+    void update(String index, String id) {
+        Answer answer =
+                send(anyNode(), "POST", "/" + index + "-in/_update/" + id + "?require_alias=true", "{'doc': {'n': 1}}");
+        history.add(new Attempt(answer.call(), index, id + "+"));
+    }
+
+    /** Records the ids that a query finds, each with its score, as a reading of a scope. */
+    Answer read(Http node, String index, String query, String scope, long completeUntil) {
         Answer answer = send(
                 node, "POST", "/" + index + "/_search", "{'size': 10000, '_source': false, 'query': " + query + "}");
+        if (answer.ok()) history.add(new Reading(answer.call(), scope, completeUntil, marks(answer)));
+        return answer;
+    }
+
+    static Map<String, Integer> marks(Answer search) {
         Map<String, Integer> found = new TreeMap<>();
-        for (JsonNode hit : answer.body().at("/hits/hits")) {
+        for (JsonNode hit : search.body().at("/hits/hits")) {
             int score = hit.path("_score").asInt();
             found.put(hit.path("_id").asText() + (score >= UPDATED ? "+" : ""), score % UPDATED);
         }
-        if (answer.ok()) history.add(new Reading(answer.call(), index, completeUntil, found));
-        return answer;
+        return found;
     }
 
     /** As {@link #read}, after a refresh. */
     Answer readAll(Http node, String index, String query) {
         Answer refresh = node.send("POST", "/" + index + "/_refresh", "");
-        return refresh.ok() ? read(node, index, query, refresh.call().start()) : refresh;
+        return refresh.ok() ? read(node, index, query, index, refresh.call().start()) : refresh;
     }
 
     static void pause(long millis) {

@@ -105,7 +105,8 @@ public final class Load {
                 ruleStories,
                 new AliasStory(errands, random.split())::run,
                 new RefusalStory(errands, random.split())::run,
-                new DeletionStory(errands, random.split())::run)) {
+                new DeletionStory(errands, random.split())::run,
+                new SnapshotStory(errands, random.split())::run)) {
             requests.execute(() -> {
                 try {
                     story.run();

@@ -1,6 +1,5 @@
 package io.sluice.check.load;
 
-import io.sluice.check.history.Event.Attempt;
 import io.sluice.check.history.Event.Step;
 import io.sluice.check.load.Http.Answer;
 import java.util.List;
@@ -86,7 +85,7 @@ final class RuleStory {
                 for (int step = 0; step < STEPS && (step == 0 || !errands.ending()); step++) {
                     Errands.pause(random.nextInt(500, 4000));
                     take(step);
-                    errands.read(errands.anyNode(), index, query, 0);
+                    errands.read(errands.anyNode(), index, query, index, 0);
                 }
             } finally {
                 writing = false;
@@ -153,9 +152,7 @@ final class RuleStory {
         errands.bulk(errands.anyNode(), index, sources, true);
         for (String id : sources.keySet()) {
             if (!writing) return;
-            String path = "/" + index + "-in/_update/" + id + "?require_alias=true";
-            Answer answer = Errands.send(errands.anyNode(), "POST", path, "{'doc': {'n': 1}}");
-            errands.history.add(new Attempt(answer.call(), index, id + "+"));
+            errands.update(index, id);
             Errands.pause(400);
         }
     }
