@@ -53,7 +53,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         channel.deregister()
                 .addListener(_ -> lane.loops().register(channel).addListener(registered -> {
                     if (!registered.isSuccess()) return;
-                    lane.install(channel, false, new InboundConnection(lane, channel, handlers));
+                    lane.install(channel, null, new InboundConnection(lane, channel, handlers));
                     channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
                     channel.config().setAutoRead(true);
                 }));

@@ -168,7 +168,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
                 .ioBuffer(Frame.PREAMBLE_BYTES)
                 .writeInt(Frame.MAGIC)
                 .writeByte(wiring.lane().ordinal()));
-        wiring.install(channel, true, this);
+        wiring.install(channel, node, this);
         Encoder hello = new Encoder()
                 .number(Frame.PROTOCOL_VERSION)
                 .string(wiring.localNode())

@@ -46,11 +46,15 @@ record Wiring(
         return true;
     }
 
-    void install(Channel channel, boolean caller, ChannelHandler end) {
+    /** @param calledNode null at the called end */
+    void install(Channel channel, @Nullable String calledNode, ChannelHandler end) {
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
         ChannelPipeline pipeline = channel.pipeline().addLast(traffic);
         if (tls != null) {
-            SSLEngine engine = tls.createSSLEngine();
+            boolean caller = calledNode != null;
+            // With a name it resumes the session of any earlier connection to that node, for a third of the processor
+            // time.
+            SSLEngine engine = caller ? tls.createSSLEngine(calledNode, 1) : tls.createSSLEngine();
             engine.setUseClientMode(caller);
             if (!caller) engine.setNeedClientAuth(true);
             pipeline.addLast(new SslHandler(engine, Handshakes.forConnectionIn(lane)));

@@ -12,6 +12,7 @@ import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.DroppedReply;
+import io.sluice.transport.Transport;
 import io.sluice.transport.Transport.Action;
 import io.sluice.transport.Transport.Lane;
 import io.sluice.transport.UnreachableException;
@@ -193,6 +194,21 @@ class TcpTransportTest {
         assertThat(failureOf(start("stranger", theirs).call("secure", HANG, HELLO, PATIENCE)))
                 .isInstanceOf(UnreachableException.class);
         assertThat(hanging).isEmpty();
+    }
+
+    @Test
+    void aSessionServesEveryLaneAndANodeThatHasForgottenItIsStillReached(@TempDir Path directory) throws IOException {
+        Security ours = SecurityFiles.generate(directory.resolve("ours"), List.of("localhost"));
+        TcpTransport caller = start("caller", ours);
+        for (int run = 0; run < 2; run++) {
+            TcpTransport called = start("called_1", ours);
+            for (Transport.Lane lane : Transport.Lane.values()) {
+                var echo = new Transport.Action(ECHO.name(), lane);
+                assertThat(caller.call("called_1", echo, HELLO, PATIENCE).join())
+                        .isEqualTo(HELLO);
+            }
+            called.close();
+        }
     }
 
     @Test
