@@ -4,6 +4,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     private final State state;
     private final Map<String, IndexMetadata> byUuid = new HashMap<>();
+    private final Map<String, List<IndexMetadata>> byAlias = new HashMap<>();
 
     private record State(
             String clusterUuid,
@@ -38,7 +40,10 @@ public final class Catalog {
 
     private Catalog(State state) {
         this.state = state;
-        state.indices.values().forEach(index -> byUuid.put(index.uuid(), index));
+        for (IndexMetadata index : state.indices.values()) {
+            byUuid.put(index.uuid(), index);
+            index.aliases().forEachEntry((alias, _) -> byAlias.computeIfAbsent(alias, _ -> new ArrayList<>(1)).add(index));
+        }
     }
 
     /** That of a new cluster. */
@@ -76,6 +81,11 @@ public final class Catalog {
 
     public @Nullable IndexMetadata byUuid(String uuid) {
         return byUuid.get(uuid);
+    }
+
+    /** The indices that have that alias, by name. */
+    public List<IndexMetadata> byAlias(String alias) {
+        return Collections.unmodifiableList(byAlias.getOrDefault(alias, List.of()));
     }
 
     public Catalog with(IndexMetadata index) {

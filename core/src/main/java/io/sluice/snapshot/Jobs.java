@@ -14,8 +14,10 @@ import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -26,12 +28,16 @@ final class Jobs {
     private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
     /** The reply lists the ids of the node's jobs. */
     private static final Transport.Action RUNNING = new Transport.Action("snapshot.jobs", Transport.Lane.CONTROL);
+    /** A job holds up cleanup, so it must end even if a shard cannot publish or the store refuses one of its requests. */
+    private static final long LONGEST_MILLIS = 600_000;
 
     private final Fibers fibers;
     private final CatalogService catalogs;
     private final Transport transport;
     private final String node;
-    private final Set<String> running = new TreeSet<>();
+    /** When each began, by its id. */
+    private final Map<String, Long> running = new TreeMap<>();
+
     private Set<String> suspects = Set.of();
 
     Jobs(Fibers fibers, CatalogService catalogs, Transport transport, String node) {
@@ -41,7 +47,7 @@ final class Jobs {
         this.node = node;
         transport.register(
                 RUNNING,
-                (_, _) -> fibers.supply(() -> new Encoder().strings(running).toBytes()));
+                (_, _) -> fibers.supply(() -> new Encoder().strings(running.keySet()).toBytes()));
     }
 
     Holds.Job newJob(List<ShardId> prepared) {
@@ -53,7 +59,7 @@ final class Jobs {
      * listed by then. If any of that throws, the job is given up.
      */
     void run(Holds.Job job, UnaryOperator<Catalog> start, Supplier<UnaryOperator<Catalog>> work) {
-        running.add(job.id());
+        running.put(job.id(), fibers.millis());
         try {
             fibers.await(catalogs.update(catalog -> {
                 Catalog started = start.apply(catalog);
@@ -67,21 +73,33 @@ final class Jobs {
                         catalog.with(catalog.holds().ended(job.id(), SnapshotEntry.State.SUCCESS, "", now)));
             }));
         } catch (RuntimeException e) {
-            if (catalogs.current().holds().runs(job.id())) giveUp(job, String.valueOf(e.getMessage()));
-            throw e;
+            boolean listed = catalogs.current().holds().runs(job.id());
+            RuntimeException failure = !(e instanceof CancellationException)
+                    ? e
+                    : listed ? failure("its shards were not stored within " + LONGEST_MILLIS / 60_000 + " minutes") : unlisted();
+            if (listed) giveUp(job, String.valueOf(failure.getMessage()));
+            throw failure;
         } finally {
             running.remove(job.id());
         }
     }
 
     /** Whether the job's requests are still wanted. */
-    boolean isListed(Holds.Job job) {
-        return catalogs.current().holds().runs(job.id());
+    boolean isWanted(Holds.Job job) {
+        Long startedAt = running.get(job.id());
+        return startedAt != null && fibers.millis() - startedAt < LONGEST_MILLIS && catalogs.current().holds().runs(job.id());
     }
 
     static void requireListed(Catalog catalog, Holds.Job job) {
-        if (!catalog.holds().runs(job.id()))
-            throw new SluiceException(503, "snapshot_exception", "it was deleted, or its node was taken for dead");
+        if (!catalog.holds().runs(job.id())) throw unlisted();
+    }
+
+    static SluiceException failure(String reason) {
+        return new SluiceException(503, "snapshot_exception", reason);
+    }
+
+    private static SluiceException unlisted() {
+        return failure("it was deleted, or its node was taken for dead");
     }
 
     /** Gives up the jobs that their nodes have twice in a row not known. A mistake only makes one fail. */

@@ -5,7 +5,6 @@ import io.sluice.binary.Encoder;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
-import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.Transport;
@@ -27,8 +26,6 @@ record Pinning(Fibers fibers, Transport transport, ClusterView cluster, String s
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     /** As long as a write waits for a primary. */
     private static final long WITHOUT_PRIMARY_MILLIS = 30_000;
-    /** A snapshot under way holds up cleanup, so it must end even if a shard cannot publish. */
-    private static final long LONGEST_MILLIS = 600_000;
 
     private static final long POLL_MILLIS = 200;
 
@@ -49,13 +46,10 @@ record Pinning(Fibers fibers, Transport transport, ClusterView cluster, String s
     private PinnedShard pin(ShardId shard, String name) {
         Encoder request = new Encoder().string(snapshotUuid);
         shard.writeTo(request);
-        long startedAt = fibers.millis();
-        for (long workingAt = startedAt;
+        for (long workingAt = fibers.millis();
                 fibers.millis() - workingAt < WITHOUT_PRIMARY_MILLIS;
                 fibers.sleep(POLL_MILLIS)) {
             if (!wanted.getAsBoolean()) throw new CancellationException();
-            if (fibers.millis() - startedAt > LONGEST_MILLIS)
-                throw unavailable(name + " could not publish in " + LONGEST_MILLIS / 1000 + " s");
             String primary = primaryOf(shard);
             if (primary == null) continue;
             long askedAt = fibers.millis();
@@ -70,15 +64,11 @@ record Pinning(Fibers fibers, Transport transport, ClusterView cluster, String s
                 workingAt = fibers.millis();
             }
         }
-        throw unavailable(name + " has had no active primary for " + WITHOUT_PRIMARY_MILLIS / 1000 + " s");
+        throw Jobs.failure(name + " has had no active primary for " + WITHOUT_PRIMARY_MILLIS / 1000 + " s");
     }
 
     private @Nullable String primaryOf(ShardId shard) {
         Layout.Assignment assignment = cluster.layout().shards().get(shard);
         return assignment == null ? null : assignment.primary();
-    }
-
-    private static SluiceException unavailable(String reason) {
-        return new SluiceException(503, "snapshot_exception", reason);
     }
 }

@@ -105,7 +105,7 @@ public final class Snapshots {
 
     private void store(Holds.Job job, List<IndexMetadata> indices) {
         Map<String, List<PinnedShard>> pinned =
-                new Pinning(fibers, transport, cluster, job.id(), () -> jobs.isListed(job)).pin(indices);
+                new Pinning(fibers, transport, cluster, job.id(), () -> jobs.isWanted(job)).pin(indices);
         // Read after the checkpoints were made, so that each mapping has every field that they use.
         Catalog latest = fibers.await(catalogs.refresh());
         Jobs.requireListed(latest, job);
@@ -114,7 +114,7 @@ public final class Snapshots {
                         Objects.requireNonNull(latest.byUuid(index.uuid())),
                         Objects.requireNonNull(pinned.get(index.uuid()))))
                 .toList());
-        bucket.requests(Priority.URGENT, () -> jobs.isListed(job))
+        bucket.requests(Priority.URGENT, () -> jobs.isWanted(job))
                 .putWhole(Keys.snapshot(job.id()), BlobStore.Body.of(fibers.call(content::encode)));
     }
 
@@ -156,7 +156,7 @@ public final class Snapshots {
             };
             jobs.run(job, trial, () -> {
                 Restoration restoration =
-                        new Restoration(fibers, bucket.requests(Priority.URGENT, () -> jobs.isListed(job)));
+                        new Restoration(fibers, bucket.requests(Priority.URGENT, () -> jobs.isWanted(job)));
                 List<Holds.Loan> loans = indices.stream()
                         .map(restored -> restoration.prepare(restored.source(), restored.index()))
                         .toList();
@@ -207,7 +207,7 @@ public final class Snapshots {
     private static RuntimeException explain(RuntimeException failure) {
         if (failure instanceof SluiceException) return failure;
         if (failure instanceof CancellationException)
-            return new SluiceException(503, "snapshot_exception", "the blob store or this node did not answer in time");
+            return Jobs.failure("the blob store did not answer in time");
         return new SluiceException(500, "snapshot_exception", String.valueOf(failure.getMessage()));
     }
 

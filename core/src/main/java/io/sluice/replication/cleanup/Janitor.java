@@ -30,6 +30,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,11 +70,7 @@ public final class Janitor {
     public void sweep(Predicate<ShardId> inCatalog) {
         // A step that the store refuses holds up no other.
         run(chores.get(0), this::sweepWriters);
-        run(
-                chores.get(1),
-                () -> requests.delete(pins.unpinned(requests.list(Keys.SHARDS).stream()
-                        .filter(ofDeletedShards(inCatalog))
-                        .toList())));
+        run(chores.get(1), () -> sweepDeletedShards(inCatalog));
         run(chores.get(2), () -> abortUploads(ofDeletedShards(inCatalog)));
     }
 
@@ -148,6 +145,12 @@ public final class Janitor {
 
     private static boolean unneeded(Head head, Succession succession) {
         return head.entries().stream().allMatch(entry -> succession.isOver(entry.shard(), entry.term()));
+    }
+
+    private void sweepDeletedShards(Predicate<ShardId> inCatalog) {
+        List<String> garbage = requests.list(Keys.SHARDS).stream().filter(ofDeletedShards(inCatalog)).toList();
+        retired.retainAll(garbage.stream().map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key)).shard()).collect(Collectors.toSet()));
+        requests.delete(pins.unpinned(garbage));
     }
 
     private Predicate<String> ofDeletedShards(Predicate<ShardId> inCatalog) {

@@ -46,8 +46,7 @@ final class Names {
     }
 
     static boolean isAlias(Catalog catalog, String name) {
-        return catalog.indices().values().stream()
-                .anyMatch(index -> index.aliases().has(name));
+        return !catalog.byAlias(name).isEmpty();
     }
 
     private static @Nullable String flaw(String name) {
