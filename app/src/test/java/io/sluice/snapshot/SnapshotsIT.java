@@ -197,10 +197,15 @@ final class SnapshotsIT {
             try (S3BlobStore store = store(other)) {
                 store.delete(keys(other)).join();
             }
+            other.storeFaults("{\"errorRate\": 1, \"errorStatus\": 403, \"operations\": [\"COMPLETE_UPLOAD\"]}");
+            assertThat(copy().output()).contains("403");
             other.storeFaults("{\"errorRate\": 1, \"errorStatus\": 403, \"keyPattern\": \"snapshots/.*\"}");
             assertThat(copy().output()).contains("snapshots/");
             other.storeFaults("{}");
             assertThat(copy().succeeded().output()).contains("0 objects");
+            try (S3BlobStore store = store(other)) {
+                assertThat(store.listUploads().join()).isEmpty();
+            }
             other.start("node-1");
             restore(other, "one", "{\"index_settings\": {\"number_of_replicas\": 0}}");
             assertHas(other, "items", 25);

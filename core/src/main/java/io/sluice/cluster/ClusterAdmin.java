@@ -1,6 +1,9 @@
 package io.sluice.cluster;
 
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,13 +13,24 @@ public interface ClusterAdmin {
     CompletableFuture<ClusterStatus> status();
 
     /**
-     * Starts to move the copy on one node to another, and completes once no change of controller can lose that. A primary may
-     * move to one of its replicas, which swaps their roles. A move that makes no sense fails with a 400.
+     * Starts to move copies from one node to another, and completes once no change of controller can lose that. A primary may
+     * move to one of its replicas, which swaps their roles. If one makes no sense it fails with a 400, and none starts.
      */
-    CompletableFuture<Void> move(ShardId shard, String from, String to);
+    CompletableFuture<Void> move(List<Move> moves);
 
     /** Starts or stops emptying a node, and completes as a move does. */
     CompletableFuture<Void> drain(String node, boolean draining);
+
+    record Move(ShardId shard, String from, String to) {
+        public static Move readFrom(Decoder in) {
+            return new Move(ShardId.readFrom(in), in.string(), in.string());
+        }
+
+        public void writeTo(Encoder out) {
+            shard.writeTo(out);
+            out.string(from).string(to);
+        }
+    }
 
     /** The layout as this node knows it, and the status of each node that answered. */
     record ClusterStatus(Layout layout, SortedMap<String, NodeStatus> nodes) {}

@@ -9,7 +9,6 @@ import io.sluice.cluster.StatusDelta;
 import io.sluice.cluster.plan.Planner;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.id.ShardId;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
@@ -52,14 +51,9 @@ final class AdminClient implements ClusterAdmin {
     static void serve(Transport transport, Function<Consumer<Planner>, CompletableFuture<Void>> office) {
         transport.register(Actions.MOVE, (_, request) -> {
             Decoder in = new Decoder(request);
-            ShardId shard = ShardId.readFrom(in);
-            String from = in.string();
-            String to = in.string();
+            List<Move> moves = in.list(Move::readFrom);
             boolean repeated = in.flag();
-            return office.apply(planner -> {
-                        if (!repeated || !planner.hasMove(shard, from, to)) planner.move(shard, from, to);
-                    })
-                    .thenApply(_ -> Actions.EMPTY);
+            return office.apply(planner -> planner.move(moves, repeated)).thenApply(_ -> Actions.EMPTY);
         });
         transport.register(Actions.DRAIN, (_, request) -> {
             Decoder in = new Decoder(request);
@@ -85,15 +79,8 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> move(ShardId shard, String from, String to) {
-        return order(
-                Actions.MOVE,
-                attempt -> {
-                    Encoder out = new Encoder();
-                    shard.writeTo(out);
-                    return out.string(from).string(to).flag(attempt > 1).toBytes();
-                },
-                1);
+    public CompletableFuture<Void> move(List<Move> moves) {
+        return order(Actions.MOVE, attempt -> new Encoder().list(moves, Move::writeTo).flag(attempt > 1).toBytes(), 1);
     }
 
     @Override

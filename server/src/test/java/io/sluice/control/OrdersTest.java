@@ -3,7 +3,9 @@ package io.sluice.control;
 import static io.sluice.control.ControlledCluster.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -56,7 +58,7 @@ class OrdersTest {
     void aMoveOutlastsAHandOver(int atMillis) throws Exception {
         String from = cluster.layoutOf(CLIENT).shards().get(cluster.shard()).primary();
         beginHandOver(atMillis);
-        cluster.await(cluster.adminOf(CLIENT).move(cluster.shard(), from, TARGET));
+        cluster.await(cluster.adminOf(CLIENT).move(List.of(new ClusterAdmin.Move(cluster.shard(), from, TARGET))));
         Layout.Goal goal = settledUnder(NEXT).shards().get(cluster.shard()).goal();
         assertThat(goal.copies()).containsExactly(TARGET);
         assertThat(goal.pin()).isEqualTo(Layout.Pin.COPIES_AND_PRIMARY);

@@ -1,5 +1,6 @@
 package io.sluice.tool.copy;
 
+import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
@@ -20,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * Copies a snapshot's objects under the keys that they have, and then lists the snapshot in the other bucket's catalog. An
@@ -32,9 +34,9 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
     record Result(int copied, long bytes, int skipped) {}
 
     Result run(String name) {
-        SnapshotEntry entry = find(name);
+        SnapshotEntry entry = firstLook("from", () -> find(name));
         SnapshotContent content = SnapshotContent.read(fibers, from, entry.uuid());
-        Set<String> present = presentObjects(entry);
+        Set<String> present = firstLook("to", () -> presentObjects(entry));
         SortedMap<String, List<StoredFile>> wanted = filesByKey(content);
         List<String> lacking =
                 wanted.keySet().stream().filter(key -> !present.contains(key)).toList();
@@ -59,7 +61,17 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
 
         to.putWhole(Keys.snapshot(entry.uuid()), BlobStore.Body.of(content.encode()));
         list(entry, wanted.keySet());
+        requirePresent(wanted.keySet());
         return new Result(lacking.size(), done.get(), wanted.size() - lacking.size());
+    }
+
+    /** A mistake in the options shows here, and the store's own words do not say of which bucket. */
+    private static <T> T firstLook(String direction, Supplier<T> look) {
+        try {
+            return look.get();
+        } catch (BlobException e) {
+            throw new IllegalStateException("cannot read the bucket to copy " + direction + ": " + e.getMessage());
+        }
     }
 
     private SnapshotEntry find(String name) {
@@ -96,6 +108,15 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
                     .forEach(file -> files.computeIfAbsent(file.key(), _ -> new ArrayList<>())
                             .add(file));
         return files;
+    }
+
+    /** Until the snapshot was listed, nothing kept its objects from a cluster that was running there after all. */
+    private void requirePresent(Set<String> keys) {
+        Set<String> listed = Set.copyOf(to.list(Keys.SHARDS));
+        for (String key : keys) {
+            if (!listed.contains(key) && to.getStart(key, 1) == null)
+                throw new IllegalStateException("the copy is incomplete, since " + key + " was deleted meanwhile. Is a cluster running on that bucket?");
+        }
     }
 
     private void list(SnapshotEntry entry, Set<String> keys) {

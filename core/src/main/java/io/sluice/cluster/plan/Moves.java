@@ -36,6 +36,19 @@ final class Moves {
         else if (shard.pin == Pin.NONE) shard.pin = Pin.COPIES;
     }
 
+    /** Returns what puts back all that {@link #pin} changes. */
+    static Runnable undoOf(ShardState shard) {
+        List<NodeState> goal = shard.goal();
+        List<NodeState> loans = List.copyOf(shard.loans);
+        Pin pin = shard.pin;
+        return () -> {
+            shard.setGoal(goal);
+            shard.loans.clear();
+            shard.loans.addAll(loans);
+            shard.pin = pin;
+        };
+    }
+
     static boolean isPinned(ShardState shard, NodeState from, NodeState to) {
         if (shard.pin == Pin.NONE || from.equals(to) || !shard.goal().contains(to)) return false;
         return !shard.goal().contains(from) || (shard.pin == Pin.COPIES_AND_PRIMARY && shard.isMeantToLead(to));

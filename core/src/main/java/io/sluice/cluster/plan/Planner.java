@@ -1,5 +1,6 @@
 package io.sluice.cluster.plan;
 
+import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Assignment;
 import io.sluice.cluster.Layout.Member;
@@ -12,7 +13,9 @@ import io.sluice.cluster.StatusDelta;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -180,10 +183,24 @@ public final class Planner {
         state.touch(shard);
     }
 
-    /** Whether the shard's goal already is what that move would make it. */
-    public boolean hasMove(ShardId id, String from, String to) {
-        ShardState shard = state.shards.get(id);
-        return shard != null && Moves.isPinned(shard, state.node(from), state.node(to));
+    /**
+     * Makes the moves in order, or none if one is refused.
+     *
+     * @param repeated whether this order may have been carried out before, so that a move which is already a goal is passed over
+     */
+    public void move(List<ClusterAdmin.Move> moves, boolean repeated) {
+        Deque<Runnable> undoing = new ArrayDeque<>();
+        try {
+            for (ClusterAdmin.Move move : moves) {
+                ShardState shard = state.shards.get(move.shard());
+                if (shard != null && repeated && Moves.isPinned(shard, state.node(move.from()), state.node(move.to()))) continue;
+                if (shard != null) undoing.push(Moves.undoOf(shard));
+                move(move.shard(), move.from(), move.to());
+            }
+        } catch (SluiceException refusal) {
+            undoing.forEach(Runnable::run);
+            throw refusal;
+        }
     }
 
     public void drain(String name, boolean draining) {

@@ -4,6 +4,7 @@ import static io.sluice.cluster.plan.PlannedCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Assignment;
 import io.sluice.id.ShardId;
@@ -160,6 +161,11 @@ class PlacementTest {
                 .filter(node -> !now.copies().contains(node))
                 .findFirst()
                 .orElseThrow();
+        List<ClusterAdmin.Move> goodThenBad = List.of(
+                new ClusterAdmin.Move(FIRST, now.primary(), now.replicas().getFirst()), new ClusterAdmin.Move(FIRST, idle, idle));
+        assertThatThrownBy(() -> cluster.planner.move(goodThenBad, false)).hasMessageContaining("has no copy");
+        cluster.run(Duration.ofSeconds(20));
+        assertThat(cluster.layout().shards().get(FIRST)).isEqualTo(now);
         assertThatThrownBy(() -> cluster.planner.move(FIRST, idle, now.primary()))
                 .hasMessageContaining("has no copy");
         assertThatThrownBy(() -> cluster.planner.move(FIRST, now.replicas().getFirst(), now.primary()))

@@ -147,7 +147,8 @@ final class DeleteByQuery {
                 .put("requests_per_second", -1.0)
                 .put("throttled_until_millis", 0)
                 .set("failures", failures);
-        return RestResponse.json(status, body);
+        // A 429 would say that nothing was deleted.
+        return RestResponse.json(status == 429 && deleted > 0 ? 503 : status, body);
     }
 
     /** Asks every shard at once where it stands, so that nothing written later is deleted. */

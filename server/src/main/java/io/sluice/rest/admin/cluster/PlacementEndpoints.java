@@ -5,11 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.ClusterAdmin.Move;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.error.SluiceException;
-import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
@@ -32,8 +32,6 @@ public final class PlacementEndpoints {
     private final ClusterView cluster;
     private final ClusterAdmin admin;
     private final HealthWatch health;
-
-    private record Move(ShardId shard, String from, String to) {}
 
     public PlacementEndpoints(IndexResolver resolver, ClusterView cluster, ClusterAdmin admin, HealthWatch health) {
         this.resolver = resolver;
@@ -65,14 +63,8 @@ public final class PlacementEndpoints {
         return resolver.lookUp(catalog -> commands.valueStream()
                         .map(command -> parseMove(catalog, command))
                         .toList())
-                .thenCompose(this::startInOrder)
+                .thenCompose(moves -> moves.isEmpty() ? CompletableFuture.completedFuture(null) : admin.move(moves))
                 .thenApply(_ -> RestResponse.ok(Json.object().put("acknowledged", true)));
-    }
-
-    private CompletableFuture<Void> startInOrder(List<Move> moves) {
-        CompletableFuture<Void> started = CompletableFuture.completedFuture(null);
-        for (Move move : moves) started = started.thenCompose(_ -> admin.move(move.shard(), move.from(), move.to()));
-        return started;
     }
 
     private static Move parseMove(Catalog catalog, JsonNode command) {
