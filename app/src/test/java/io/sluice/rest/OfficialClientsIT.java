@@ -104,16 +104,26 @@ class OfficialClientsIT {
     @Test
     void javaTakesListsRestoresAndDeletesASnapshot() throws IOException {
         var snapshots = client.snapshot();
-        var taken = snapshots.create(it -> it.repository("bucket").snapshot("one").indices(INDEX).waitForCompletion(true));
+        var taken = snapshots.create(
+                it -> it.repository("bucket").snapshot("one").indices(INDEX).waitForCompletion(true));
         assertThat(taken.snapshot().state()).isEqualTo("SUCCESS");
-        assertThat(snapshots.get(it -> it.repository("bucket").snapshot("_all")).snapshots()).singleElement()
+        assertThat(snapshots.get(it -> it.repository("bucket").snapshot("_all")).snapshots())
+                .singleElement()
                 .satisfies(listed -> assertThat(listed.indices()).containsExactly(INDEX));
         assertThat(snapshots.getRepository().result()).containsOnlyKeys("bucket");
-        assertThat(client.cat().snapshots(it -> it.repository("bucket")).valueBody()).hasSize(1);
-        var restored = snapshots.restore(it -> it.repository("bucket").snapshot("one").renamePattern("java").renameReplacement("restored").waitForCompletion(true));
+        assertThat(client.cat().snapshots(it -> it.repository("bucket")).valueBody())
+                .hasSize(1);
+        var restored = snapshots.restore(it -> it.repository("bucket")
+                .snapshot("one")
+                .renamePattern("java")
+                .renameReplacement("restored")
+                .waitForCompletion(true));
         assertThat(restored.snapshot().indices()).containsExactly("restored-items");
         assertThat(client.count(it -> it.index("restored-items")).count()).isGreaterThanOrEqualTo(ITEMS.size());
-        assertThat(snapshots.delete(it -> it.repository("bucket").snapshot("one")).acknowledged()).isTrue();
+        assertThat(snapshots
+                        .delete(it -> it.repository("bucket").snapshot("one"))
+                        .acknowledged())
+                .isTrue();
         client.indices().delete(it -> it.index("restored-items"));
     }
 

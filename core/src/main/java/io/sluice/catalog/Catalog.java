@@ -42,7 +42,9 @@ public final class Catalog {
         this.state = state;
         for (IndexMetadata index : state.indices.values()) {
             byUuid.put(index.uuid(), index);
-            index.aliases().forEachEntry((alias, _) -> byAlias.computeIfAbsent(alias, _ -> new ArrayList<>(1)).add(index));
+            index.aliases()
+                    .forEachEntry((alias, _) -> byAlias.computeIfAbsent(alias, _ -> new ArrayList<>(1))
+                            .add(index));
         }
     }
 

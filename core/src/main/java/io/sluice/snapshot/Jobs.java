@@ -47,7 +47,8 @@ final class Jobs {
         this.node = node;
         transport.register(
                 RUNNING,
-                (_, _) -> fibers.supply(() -> new Encoder().strings(running.keySet()).toBytes()));
+                (_, _) -> fibers.supply(
+                        () -> new Encoder().strings(running.keySet()).toBytes()));
     }
 
     Holds.Job newJob(List<ShardId> prepared) {
@@ -76,7 +77,9 @@ final class Jobs {
             boolean listed = catalogs.current().holds().runs(job.id());
             RuntimeException failure = !(e instanceof CancellationException)
                     ? e
-                    : listed ? failure("its shards were not stored within " + LONGEST_MILLIS / 60_000 + " minutes") : unlisted();
+                    : listed
+                            ? failure("its shards were not stored within " + LONGEST_MILLIS / 60_000 + " minutes")
+                            : unlisted();
             if (listed) giveUp(job, String.valueOf(failure.getMessage()));
             throw failure;
         } finally {
@@ -87,7 +90,9 @@ final class Jobs {
     /** Whether the job's requests are still wanted. */
     boolean isWanted(Holds.Job job) {
         Long startedAt = running.get(job.id());
-        return startedAt != null && fibers.millis() - startedAt < LONGEST_MILLIS && catalogs.current().holds().runs(job.id());
+        return startedAt != null
+                && fibers.millis() - startedAt < LONGEST_MILLIS
+                && catalogs.current().holds().runs(job.id());
     }
 
     static void requireListed(Catalog catalog, Holds.Job job) {

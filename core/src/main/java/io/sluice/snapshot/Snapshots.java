@@ -206,8 +206,7 @@ public final class Snapshots {
 
     private static RuntimeException explain(RuntimeException failure) {
         if (failure instanceof SluiceException) return failure;
-        if (failure instanceof CancellationException)
-            return Jobs.failure("the blob store did not answer in time");
+        if (failure instanceof CancellationException) return Jobs.failure("the blob store did not answer in time");
         return new SluiceException(500, "snapshot_exception", String.valueOf(failure.getMessage()));
     }
 

@@ -80,7 +80,13 @@ final class AdminClient implements ClusterAdmin {
 
     @Override
     public CompletableFuture<Void> move(List<Move> moves) {
-        return order(Actions.MOVE, attempt -> new Encoder().list(moves, Move::writeTo).flag(attempt > 1).toBytes(), 1);
+        return order(
+                Actions.MOVE,
+                attempt -> new Encoder()
+                        .list(moves, Move::writeTo)
+                        .flag(attempt > 1)
+                        .toBytes(),
+                1);
     }
 
     @Override

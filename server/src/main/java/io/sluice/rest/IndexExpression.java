@@ -178,7 +178,9 @@ public record IndexExpression(
         IndexMetadata named = catalog.indices().get(pattern);
         if (named != null) return List.of(new Way(pattern, named));
         if (!Wildcards.isPattern(pattern))
-            return catalog.byAlias(pattern).stream().map(index -> new Way(pattern, index)).toList();
+            return catalog.byAlias(pattern).stream()
+                    .map(index -> new Way(pattern, index))
+                    .toList();
         List<Way> matches = new ArrayList<>();
         for (IndexMetadata index : catalog.indices().values()) {
             if (Wildcards.matches(pattern, index.name())) matches.add(new Way(index.name(), index));

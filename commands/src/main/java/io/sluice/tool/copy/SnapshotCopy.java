@@ -115,7 +115,8 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         Set<String> listed = Set.copyOf(to.list(Keys.SHARDS));
         for (String key : keys) {
             if (!listed.contains(key) && to.getStart(key, 1) == null)
-                throw new IllegalStateException("the copy is incomplete, since " + key + " was deleted meanwhile. Is a cluster running on that bucket?");
+                throw new IllegalStateException("the copy is incomplete, since " + key
+                        + " was deleted meanwhile. Is a cluster running on that bucket?");
         }
     }
 

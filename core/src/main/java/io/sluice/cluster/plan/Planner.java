@@ -193,7 +193,8 @@ public final class Planner {
         try {
             for (ClusterAdmin.Move move : moves) {
                 ShardState shard = state.shards.get(move.shard());
-                if (shard != null && repeated && Moves.isPinned(shard, state.node(move.from()), state.node(move.to()))) continue;
+                if (shard != null && repeated && Moves.isPinned(shard, state.node(move.from()), state.node(move.to())))
+                    continue;
                 if (shard != null) undoing.push(Moves.undoOf(shard));
                 move(move.shard(), move.from(), move.to());
             }

@@ -148,8 +148,12 @@ public final class Janitor {
     }
 
     private void sweepDeletedShards(Predicate<ShardId> inCatalog) {
-        List<String> garbage = requests.list(Keys.SHARDS).stream().filter(ofDeletedShards(inCatalog)).toList();
-        retired.retainAll(garbage.stream().map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key)).shard()).collect(Collectors.toSet()));
+        List<String> garbage = requests.list(Keys.SHARDS).stream()
+                .filter(ofDeletedShards(inCatalog))
+                .toList();
+        retired.retainAll(garbage.stream()
+                .map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key)).shard())
+                .collect(Collectors.toSet()));
         requests.delete(pins.unpinned(garbage));
     }
 

@@ -162,7 +162,8 @@ class PlacementTest {
                 .findFirst()
                 .orElseThrow();
         List<ClusterAdmin.Move> goodThenBad = List.of(
-                new ClusterAdmin.Move(FIRST, now.primary(), now.replicas().getFirst()), new ClusterAdmin.Move(FIRST, idle, idle));
+                new ClusterAdmin.Move(FIRST, now.primary(), now.replicas().getFirst()),
+                new ClusterAdmin.Move(FIRST, idle, idle));
         assertThatThrownBy(() -> cluster.planner.move(goodThenBad, false)).hasMessageContaining("has no copy");
         cluster.run(Duration.ofSeconds(20));
         assertThat(cluster.layout().shards().get(FIRST)).isEqualTo(now);
