@@ -7,17 +7,14 @@ import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
-import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.ShardFolder;
 import io.sluice.index.reader.CheckpointReader;
 import io.sluice.index.reader.LiveSegment;
-import io.sluice.index.reader.ReaderState;
 import io.sluice.index.reader.SegmentCores;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.analysis.Analyzer;
@@ -47,10 +44,9 @@ public final class ShardWriter implements Closeable {
     private final WriterDirectory directory;
     private final MergeRoom room;
     private final ShardMerges merges;
-    private final DeleteTracker deletes;
+    private final Captures captures;
     private final MarkerFiles markerFiles;
     private final Amender amender;
-    private final RowFiles rowFiles;
     private final FoldingMergePolicy folding;
     private final IndexWriter writer;
     private final AtomicBoolean ended = new AtomicBoolean();
@@ -61,9 +57,6 @@ public final class ShardWriter implements Closeable {
     private final IdLookups lookups = new IdLookups();
 
     private DirectoryReader reader;
-
-    /** The last capture's files stay until the next, so that the copy beside this writer need not download them. */
-    private Runnable unpinLastCapture = () -> {};
 
     private boolean closed;
 
@@ -93,10 +86,9 @@ public final class ShardWriter implements Closeable {
         this.directory = new WriterDirectory(home.folder());
         this.room = new MergeRoom(home.room(), home.folder(), this::planMerges);
         this.merges = new ShardMerges(home, directory, room, link, this::fail);
-        this.deletes = new DeleteTracker(directory, term, base.segments());
+        this.captures = new Captures(home.folder(), directory, term, base.segments());
         this.markerFiles = new MarkerFiles(directory, term);
         this.amender = new Amender(base.segments());
-        this.rowFiles = new RowFiles(directory, term, base.segments());
         this.folding = new FoldingMergePolicy(
                 new LoadMergePolicy(
                         new ShardMergePolicy(home.maxSegmentBytes()), home.maxSegmentBytes(), () -> loading),
@@ -282,27 +274,12 @@ public final class ShardWriter implements Closeable {
         directory.watchCreations(onCut, () -> flush(onCut));
         try {
             List<SegmentReader> segments = segmentsOf(reader);
-            ReaderState state = rowFiles.describe(deletes.describe(segments), amender.bySegment());
-            List<IndexFile> files = filesOf(state);
             home.cores().offer(segments);
-            Runnable unpinOlder = unpinLastCapture;
-            unpinLastCapture = home.folder().pinWhole(files);
-            unpinOlder.run();
-            return new Capture(files, state.encode(), home.folder().pinWhole(files));
+            return captures.describe(segments, amender.bySegment());
         } catch (IOException | RuntimeException | Error e) {
             fail(e);
             throw e;
         }
-    }
-
-    private List<IndexFile> filesOf(ReaderState state) throws IOException {
-        List<IndexFile> files = new ArrayList<>();
-        for (ReaderState.Segment segment : state.segments()) {
-            for (String name : SegmentFiles.of(segment.name()))
-                files.add(home.folder().require(name).file);
-            for (String name : segment.sideFiles()) files.add(home.folder().require(name).file);
-        }
-        return List.copyOf(files);
     }
 
     /** Whether a merge has finished since the last capture began. It does not block. */
@@ -402,7 +379,7 @@ public final class ShardWriter implements Closeable {
             closed = true;
             abandonMerges();
             lookups.close();
-            IOUtils.close(reader, markerFiles::close, writer::rollback, directory, unpinLastCapture::run);
+            IOUtils.close(reader, markerFiles::close, writer::rollback, directory, captures::close);
         }
     }
 

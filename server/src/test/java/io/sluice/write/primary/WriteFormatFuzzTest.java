@@ -1,10 +1,14 @@
 package io.sluice.write.primary;
 
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.format.Fuzzer;
 import io.sluice.format.KeptBucket;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Manifest;
+import io.sluice.index.document.Amendment;
 import io.sluice.shard.Snapshot;
+import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,6 +27,14 @@ class WriteFormatFuzzTest {
             receipts.add(record.stamp(), record.receipt(), 0);
             receipts.find(record.stamp());
         });
+    }
+
+    @Test
+    void amendmentsInTheLog() {
+        Encoder out = new Encoder();
+        Logged.amended("a", new Revision(2, 300, 1), List.of(new Amendment.Edit("ship.days", -5, "\"-5\"", true)))
+                .writeTo(out);
+        Fuzzer.run(List.of(out.toBytes()), bytes -> Logged.readFrom(new Decoder(bytes)));
     }
 
     @Test
