@@ -68,7 +68,9 @@ final class PartialStoreIT {
                 "{\"methods\": [\"PUT\"], \"keyPattern\": \"/packs/\", \"errorRate\": 1, \"errorStatus\": 403}");
         shop.write(primary, "false");
         eventually(() -> assertThat(health().path("status").asText()).isEqualTo("red"));
+        // The writer may name the consequence beside the cause.
         assertThat(health().findValuesAsText("reason"))
+                .filteredOn(reason -> !reason.contains("has not been able to publish"))
                 .singleElement()
                 .asString()
                 .contains("s3:PutObject", "/packs/", "403");
