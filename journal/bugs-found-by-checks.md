@@ -41,7 +41,7 @@
 | A recorder of orders | 13 of 57 acknowledged moves were lost in a change of controller. We had seen it once, for a drain, and had repeated the order in that one endpoint | [Every order waits](placement-and-control.md#orders-and-a-change-of-controller) for the live nodes |
 | The tests on two cores | The demo could not start on fewer than four cores, and a writer's failure could be thrown before it was reported | Both are fixed. The demo had been broken since small machines got their own collector, and no run on two cores had finished since |
 | Reading the code beside a real OpenSearch | About twenty wrong answers that 40,000 random requests had missed: routing keys with outer spaces, an alias swap with a wildcard, `YYYY` in a date pattern, a float on a range bucket's bound | Each has a test. A generator sends only what its author thought of |
-| A new user's trial | A failover indexed an acknowledged write again under a mapping that had since become stricter, and its value could not be found | Such a change refreshes the index first. That left a write that raced it, which we first only documented. We took turning `coerce` off for the one change that could still lose a value, and refused it. A second reader found [three more](../docs/promises.md#known-misses). Patching cases was the wrong depth: a replay needs the mapping that the write was accepted under. Not fixed |
+| A new user's trial | A failover indexed an acknowledged write again under a mapping that had since become stricter, and its value could not be found | Such a change refreshes the index first. That left a write that raced it, which we first only documented. We took turning `coerce` off for the one change that could still lose a value, and refused it. A second reader found [three more](figures-0.1.0/checks.md#known-misses). Patching cases was the wrong depth: a replay needs the mapping that the write was accepted under. Not fixed |
 | Fuzzing | Shard ids and the catalog's JSON were trusted once their checksum passed | Both are validated |
 
 ## Planted bugs

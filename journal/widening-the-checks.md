@@ -1,0 +1,64 @@
+# Widening the checks
+
+## The problem
+
+Release 0.1.0 passed hours of `sluice check` and 100,000 simulated schedules, and still replayed writes by the wrong mapping, added
+fields for refused writes, and let one bulk load end every node. Neither check could have seen those. The first wrote small documents to
+two indices that never changed. The second had a model in place of the write path, and no catalog.
+
+## Judging what clients cannot read back
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| By which rules was a document indexed? | Kill at a chosen instant and compare with a run without the kill; or make the index say | Each change of rules has its own field and a query that finds only documents indexed after it. One search adds those up as bits of the score. It works at any instant of any fault, and needs no second run |
+| Did a refusal change anything? | Compare the catalog before and after; or give each request a name of its own | Names. A comparison needs a quiet cluster, and misses a change that lands 10 s after its 429 |
+| Is a facet or an order right? | Compare with a whole read of the same checkpoint; or work it out from the writes | From the writes. Whole reads leave out the large listings, and would share a stale value with the facet. The price is that a write in doubt can leave a state unknown: 10 to 45% of shoppers' searches in runs of five minutes |
+| Which write does a document show, if an update may change only numbers? | | Stamps became numbers. A third of updates leave the prices alone, so a later change must not hide the loss of an earlier one |
+| Did writes resume, did a restart fail a request? | Excuse failures near any other fault; or run alone | With two faults always running, nearly every failure would be excused. Three faults now wait for health and run alone. They take about 40% of a run |
+
+A story's step may land late, after its retry and after later steps. Deciding in the judge which late steps were possible looked
+endless, so every step is harmless at any later time: names are never reused, and writes go through an alias so that a late one creates no index.
+
+A full disk is a tmpfs in a private mount namespace. A limit on file sizes would be simpler, but free space would not show it, and
+merges now decide by free space.
+
+## The write path in the simulator
+
+The write path blocks: on futures, on locks, and in Lucene's merges. The simulator's fibers cannot intercept that.
+
+| Option | |
+|---|---|
+| Rewrite it on fibers | It would put indexing under the one lock, or need a second copy of the logic |
+| Send each blocking wait through an interface | Lucene's own waits are out of reach, and each new `join` would hang the simulator |
+| **Virtual threads with the simulated world as their scheduler** | Chosen. The product only had to take its clock, timers and threads from one interface. It needs a constructor that the JDK does not publish, in tests only |
+
+A schedule of 100 simulated seconds takes about 1.2 s of CPU, most of it Lucene's. Its record goes to the same judge as that of real
+processes, so there is one set of rules. Two things broke exact replay, and both were a real thread touching a simulated one:
+
+- A thread that met a real one at a monitor was handed back at once, and that drew a random number. It now draws none.
+- A real thread that released files woke a simulated one through their shared queue, and the wake-up was lost. One to three schedules in a
+  hundred then never recovered, only under load, and passed when replayed. The first guess was the time allowed for monitors. Printing each waker
+  found it in one run. Those threads are simulated too now.
+
+## What they found
+
+| Found by | What | Fix |
+|---|---|---|
+| `check`, in its first 20 s | A bulk that indexed an id and then created it with a new field got a 409, and added the field | The batch is rehearsed before its fields are stored |
+| The simulator, seed 0 | Two creations of one id raced, each with its own field. The loser's stayed | A batch that stores fields reserves its ids |
+| The simulator, seed 7, after that fix | A primary stored the field and was deposed. The retry met a conflict on its successor | Such a write gets a 503 |
+
+Mistakes in the checks themselves:
+
+- A flood that compressed well got through a store slowed to 200 KB/s, so the release survived 1.1 GB of it. That kind of flood now meets a stalled store.
+- The simulated network failed the run when any handler failed. The catalog's may rightly answer 503, which is now passed to the caller, as over TCP.
+- The first planted log limit, 2^40 bytes, overflowed a timeout in takeovers. That run broke rules for the wrong reason, and counts only for the other two planted bugs.
+- Three runs on eight cores starved each other: a start took 65 s. Reading `/proc` to learn who owned each connection was much of the checker's own
+  time, so each node now has its own proxies for the store and the coordinators.
+
+## A larger model, once
+
+The check's segments have about a hundred documents, and reach the paths of large ones only because a property lowers their thresholds.
+So a throwaway script kept 300,000 documents in arrays, changed 1 to 20,000 at a time with kills and forced merges between, and compared totals,
+orders, sources and 13 kinds of facet, in searches and in older points in time. It is not in the repository. Its results are with the others in
+[promises.md](../docs/promises.md#results).
