@@ -66,6 +66,19 @@ class AmendedFilesTest extends ShardTestBase {
     }
 
     @Test
+    void aFloodOfAmendmentsGoesInFilesOfLimitedSize() throws IOException {
+        put(0, 70_000);
+        refresh();
+        for (int round = 0; round < 3; round++) {
+            for (int item = round; item < 70_000; item++) amend(item);
+            assertThat(onlySegment(refresh()).amended().files())
+                    .hasSizeBetween(2, 4)
+                    .allMatch(file -> file.rows() <= 65_536);
+        }
+        assertThat(Shards.documents(replica).equals(expected)).isTrue();
+    }
+
+    @Test
     void aCopyThatSkips200CheckpointsHasEveryAmendment() throws IOException {
         put(0, 2_000);
         refresh();

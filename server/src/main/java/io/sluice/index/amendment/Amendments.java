@@ -123,7 +123,7 @@ public final class Amendments {
         return row == null ? null : decode(row);
     }
 
-    public Amendment decode(Row row) {
+    private Amendment decode(Row row) {
         return row.decode(segment.fields);
     }
 
@@ -139,6 +139,14 @@ public final class Amendments {
         IntStream.Builder docs = IntStream.builder();
         forEachBetween(seqNo, Long.MAX_VALUE, docs);
         return docs.build().toArray();
+    }
+
+    /** Those of the rows that are later than this one, ascending. */
+    public long[] seqNosAfter(long seqNo) {
+        return Arrays.stream(docsAfter(seqNo))
+                .mapToLong(doc -> Column.get(pages[doc >>> PAGE_SHIFT].seqNos, doc, -1))
+                .sorted()
+                .toArray();
     }
 
     private void forEachBetween(long afterSeqNo, long throughSeqNo, IntConsumer docs) {

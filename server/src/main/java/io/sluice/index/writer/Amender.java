@@ -2,7 +2,6 @@ package io.sluice.index.writer;
 
 import io.sluice.index.amendment.AmendedReader;
 import io.sluice.index.amendment.Amendments;
-import io.sluice.index.amendment.Row;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.reader.LiveSegment;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -94,7 +94,10 @@ final class Amender {
     /** Moves on to the segments of a flush. One thread at a time calls it, with the readers before and after both open. */
     void flushed(List<SegmentReader> before, List<SegmentReader> after, List<Waiting> taken) throws IOException {
         Map<String, Target> targets = new HashMap<>();
-        for (SegmentReader segment : after) targets.put(segment.getSegmentName(), new Target(segment));
+        for (SegmentReader segment : after) {
+            Amendments had = bySegment.get(segment.getSegmentName());
+            targets.put(segment.getSegmentName(), new Target(segment, had != null ? had : Amendments.none(segment)));
+        }
         List<SegmentReader> fresh = new ArrayList<>(after);
         fresh.removeIf(segment -> bySegment.containsKey(segment.getSegmentName()));
         IdSeeker amongFresh = new IdSeeker(fresh, null);
@@ -108,10 +111,7 @@ final class Amender {
             else amend(amongAll.find(new BytesRef(next.id)), next.amendment, targets);
         }
         Map<String, Amendments> updated = new HashMap<>();
-        targets.forEach((name, target) -> {
-            Amendments had = bySegment.get(name);
-            updated.put(name, (had != null ? had : Amendments.none(target.segment)).then(target.amendments));
-        });
+        targets.forEach((name, target) -> updated.put(name, target.pack()));
         publish(updated);
         folded.keySet().retainAll(updated.keySet());
     }
@@ -121,9 +121,9 @@ final class Amender {
         Amendments amendments = bySegment.get(gone.getSegmentName());
         if (amendments == null || amendments.isEmpty()) return;
         SortedDocValues ids = DocValues.getSorted(gone, MetadataFields.ID);
-        for (Row row : amendments.rowsBetween(folded.getOrDefault(gone.getSegmentName(), -1L), Long.MAX_VALUE)) {
-            if (isLive(gone, row.doc()) && ids.advanceExact(row.doc()))
-                amend(fresh.find(ids.lookupOrd(ids.ordValue())), amendments.decode(row), targets);
+        for (int doc : amendments.docsAfter(folded.getOrDefault(gone.getSegmentName(), -1L))) {
+            if (isLive(gone, doc) && ids.advanceExact(doc))
+                amend(fresh.find(ids.lookupOrd(ids.ordValue())), Objects.requireNonNull(amendments.find(doc)), targets);
         }
     }
 
@@ -141,11 +141,22 @@ final class Amender {
     }
 
     private static final class Target {
-        final SegmentReader segment;
-        final SortedMap<Integer, Amendment> amendments = new TreeMap<>();
+        /** A long merge can leave millions to carry over, and unpacked they take ten times the heap. */
+        private static final int MAX_UNPACKED = 1 << 14;
 
-        Target(SegmentReader segment) {
+        private final SegmentReader segment;
+        private final SortedMap<Integer, Amendment> unpacked = new TreeMap<>();
+        private Amendments packed;
+
+        Target(SegmentReader segment, Amendments packed) {
             this.segment = segment;
+            this.packed = packed;
+        }
+
+        Amendments pack() {
+            packed = packed.then(unpacked);
+            unpacked.clear();
+            return packed;
         }
 
         long writtenSeqNo(int doc) throws IOException {
@@ -155,7 +166,8 @@ final class Amender {
         }
 
         void amend(int doc, Amendment amendment) {
-            if (isLive(segment, doc)) amendments.merge(doc, amendment, Amendment::then);
+            if (isLive(segment, doc)) unpacked.merge(doc, amendment, Amendment::then);
+            if (unpacked.size() == MAX_UNPACKED) pack();
         }
     }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * Which of a segment's files of rows to write again as one. Together they hold at most twice the segment's amended
- * documents however long it lives, and no rewrite is large enough to delay the refresh that carries it.
+ * documents however long it lives, and none is so large that it takes much time or memory to write or to read.
  */
 final class RowFilePolicy {
     /** About 2 MB. */

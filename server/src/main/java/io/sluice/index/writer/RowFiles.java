@@ -62,15 +62,18 @@ final class RowFiles {
         if (amendments.isEmpty()) return NOTHING;
         List<RowFile> files = last.state.files();
         long filed = files.isEmpty() ? -1 : files.getLast().throughSeqNo();
-        byte[] recent = last.state.lastSeqNo() == amendments.lastSeqNo()
-                ? last.state.recent()
-                : Row.encodeAll(amendments.rowsBetween(filed, Long.MAX_VALUE));
-        long sent = last.recentBytesSent + recent.length;
-        if (recent.length <= TINY_BYTES || sent <= FILE_COST_BYTES)
-            return new Shipped(new Amended(amendments.count(), amendments.lastSeqNo(), files, recent), sent);
+        long[] seqNos = amendments.seqNosAfter(filed);
+        if (seqNos.length < FILE_COST_BYTES) {
+            byte[] recent = Row.encodeAll(amendments.rowsBetween(filed, Long.MAX_VALUE));
+            long sent = last.recentBytesSent + recent.length;
+            if (recent.length <= TINY_BYTES || sent <= FILE_COST_BYTES)
+                return new Shipped(new Amended(amendments.count(), amendments.lastSeqNo(), files, recent), sent);
+        }
         List<RowFile> kept = new ArrayList<>(files);
-        int first = RowFilePolicy.firstToJoin(kept, amendments.docsAfter(filed).length);
-        replace(segment, kept, first, kept.size(), amendments.lastSeqNo(), amendments);
+        for (int from = 0; from < seqNos.length; from += RowFilePolicy.MAX_ROWS) {
+            int to = Math.min(seqNos.length, from + RowFilePolicy.MAX_ROWS);
+            replace(segment, kept, RowFilePolicy.firstToJoin(kept, to - from), kept.size(), seqNos[to - 1], amendments);
+        }
         while (RowFilePolicy.isWasteful(kept, amendments.count())) {
             RowFilePolicy.Span span = RowFilePolicy.toClean(
                     kept,
