@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
 import io.sluice.search.PlainSearch.Match;
+import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -68,6 +69,16 @@ class RandomSearchTest {
                 }
                 amendSome();
             }
+        }
+    }
+
+    @Test
+    void soDoThoseOfThePathsForLargeShards() throws IOException {
+        System.setProperty(Thresholds.EAGER, "true");
+        try {
+            answersEqualThoseOfAPlainSearch(6);
+        } finally {
+            System.clearProperty(Thresholds.EAGER);
         }
     }
 

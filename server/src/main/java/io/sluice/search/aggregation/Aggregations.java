@@ -167,7 +167,7 @@ public final class Aggregations {
     public Collector collector(Scope scope, Bucket root) throws IOException {
         Bound bound = bind(scope, false);
         Batch batch = scope.workspace().batch();
-        batch.size = 0;
+        batch.clear();
         return new SimpleCollector() {
             private @Nullable LeafReaderContext segment;
             private @Nullable Filler filler;
@@ -187,13 +187,13 @@ public final class Aggregations {
             @Override
             public void finish() throws IOException {
                 // Most of a shard's small segments hold no match, and opening their values would be the main cost.
-                if (batch.size > 0) countBatch();
+                if (batch.size() > 0) countBatch();
             }
 
             private void countBatch() throws IOException {
                 if (filler == null) filler = bound.open(Objects.requireNonNull(segment));
                 filler.collect(batch, root, scope.pulse());
-                batch.size = 0;
+                batch.clear();
             }
 
             @Override
@@ -246,12 +246,13 @@ public final class Aggregations {
         }
 
         public void collect(Batch batch, Bucket bucket, Runnable pulse) throws IOException {
-            bucket.count += batch.size;
+            bucket.count += batch.size();
             batch.forgetNumbers();
             for (int i = 0; i < readers.length; i++) {
                 pulse.run();
                 if (readers[i].tookAll(batch, bucket.tallies[i])) continue;
-                for (int at = 0; at < batch.size; at++) readers[i].collect(batch.docs[at], bucket.tallies[i]);
+                int[] docs = batch.docs();
+                for (int at = 0; at < batch.size(); at++) readers[i].collect(docs[at], bucket.tallies[i]);
             }
         }
 

@@ -93,7 +93,7 @@ final class Filters implements Aggregation {
                         scope.pulse().run();
                         Batch kept = batch.copy();
                         members[i].keep(kept);
-                        ((FixedBuckets) tally).bucket(i).count += kept.size;
+                        ((FixedBuckets) tally).bucket(i).count += kept.size();
                     }
                     return true;
                 }

@@ -38,8 +38,8 @@ final class IdCounts {
     }
 
     void count(PackedTerms column, Batch batch) {
-        documents += batch.size;
-        if (usesArray(column.highestId(), batch.size)) column.count(batch, all);
+        documents += batch.size();
+        if (usesArray(column.highestId(), batch.size())) column.count(batch, all);
         else column.forEachId(batch, id -> few.addTo(id, 1));
         charge(all.length);
     }

@@ -82,12 +82,12 @@ final class NumberColumn implements Column {
 
     /** Puts the batch's values into {@link Batch#numbers}, and returns how many there are. -1 if they are not in memory. */
     int readAll(Batch batch, LeafReaderContext segment, SegmentColumns columns) throws IOException {
-        PackedNumbers column = mapped ? columns.numbers(segment.reader(), field.name(), batch.size) : null;
+        PackedNumbers column = mapped ? columns.numbers(segment.reader(), field.name(), batch.size()) : null;
         if (column == null) return -1;
         int count = column.read(batch, field);
         if (missing == null) return count;
-        Arrays.fill(batch.numbers(), count, batch.size, missing.doubleValue());
-        return batch.size;
+        Arrays.fill(batch.numbers(), count, batch.size(), missing.doubleValue());
+        return batch.size();
     }
 
     /** One segment's values. */

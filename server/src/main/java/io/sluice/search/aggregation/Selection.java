@@ -19,11 +19,12 @@ interface Selection {
 
         /** Drops the others from the batch. */
         default void keep(Batch batch) throws IOException {
+            int[] docs = batch.docs();
             int kept = 0;
-            for (int i = 0; i < batch.size; i++) {
-                if (contains(batch.docs[i])) batch.docs[kept++] = batch.docs[i];
+            for (int i = 0; i < batch.size(); i++) {
+                if (contains(docs[i])) docs[kept++] = docs[i];
             }
-            batch.size = kept;
+            batch.narrow(kept);
         }
     }
 
@@ -39,7 +40,7 @@ interface Selection {
 
                 @Override
                 public void keep(Batch batch) throws IOException {
-                    batch.size = matcher.keep(batch.docs, batch.size);
+                    batch.narrow(matcher.keep(batch.docs(), batch.size()));
                 }
             };
         };

@@ -85,7 +85,7 @@ final class SingleBucket implements Aggregation {
                 public boolean tookAll(Batch batch, Tally tally) throws IOException {
                     Batch kept = batch.copy();
                     members.keep(kept);
-                    if (kept.size > 0) filler.collect(kept, ((FixedBuckets) tally).bucket(0), scope.pulse());
+                    if (kept.size() > 0) filler.collect(kept, ((FixedBuckets) tally).bucket(0), scope.pulse());
                     return true;
                 }
             };

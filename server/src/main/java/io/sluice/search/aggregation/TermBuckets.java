@@ -42,7 +42,7 @@ class TermBuckets {
     }
 
     final void count(SegmentColumns.Terms packed, Batch batch, KeywordColumn column, Predicate<Object> wanted) {
-        countsFor(packed.dictionary(), column, wanted, batch.size).count(packed.column(), batch);
+        countsFor(packed.dictionary(), column, wanted, batch.size()).count(packed.column(), batch);
     }
 
     private IdCounts countsFor(TermIds dictionary, KeywordColumn column, Predicate<Object> wanted, long documents) {

@@ -124,7 +124,7 @@ final class Terms implements Aggregation {
 
             @Override
             public boolean tookAll(Batch batch, Tally tally) throws IOException {
-                if (packed == null) packed = keywords.packed(segment, scope, batch.size);
+                if (packed == null) packed = keywords.packed(segment, scope, batch.size());
                 if (packed != null) ((Counts) tally).count(packed, batch, keywords, wanted);
                 return packed != null;
             }

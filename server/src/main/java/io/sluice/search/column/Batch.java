@@ -4,15 +4,22 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Some matches of one segment, in order, so that each step can take them in one tight loop. A thread reuses one batch. */
+/**
+ * Some matches of one segment, in order, so that each step can take them in one tight loop. A thread reuses one batch.
+ * Many matches that are close together may stay a window of bits, and are listed only if a step asks for that.
+ */
 public final class Batch {
     /** Enough to repay starting each loop. */
     private static final int FULL = 2_048;
 
     private static final int UNROLLED = 8;
 
-    public int[] docs = new int[64];
-    public int size;
+    private int[] docs = new int[64];
+    private int size;
+    private @Nullable FixedBitSet window;
+    private int firstOfWindow;
+    private boolean listed = true;
+    private int[] narrowCodes = {};
     private long[] codes = {};
     private double[] numbers = {};
     private @Nullable Batch part;
@@ -22,6 +29,48 @@ public final class Batch {
     PackedNumbers numbersOf;
 
     int numberCount;
+
+    public int size() {
+        return size;
+    }
+
+    /** The array may be longer. */
+    public int[] docs() {
+        if (!listed && window != null) {
+            listed = true;
+            size = 0;
+            add(window, firstOfWindow);
+        }
+        return docs;
+    }
+
+    public void clear() {
+        narrow(0);
+    }
+
+    /** Says that only so many of the {@link #docs} are left. */
+    public void narrow(int kept) {
+        size = kept;
+        window = null;
+        listed = true;
+    }
+
+    /** Makes it the documents of a window that begins at a whole word. Nothing may be added, and the bits must not change. */
+    public void set(FixedBitSet bits, int first) {
+        window = bits;
+        firstOfWindow = first;
+        listed = false;
+        size = bits.cardinality();
+    }
+
+    @Nullable
+    FixedBitSet window() {
+        return window;
+    }
+
+    int firstOfWindow() {
+        return firstOfWindow;
+    }
 
     public boolean isFull() {
         return size >= FULL;
@@ -63,28 +112,35 @@ public final class Batch {
     /** An empty one, which the next call of this or {@link #copy} overwrites. */
     Batch part() {
         if (part == null) part = new Batch();
-        part.size = 0;
+        part.clear();
         return part;
     }
 
     /** A copy to narrow down, likewise. */
     public Batch copy() {
         Batch copy = part();
-        if (copy.docs.length < size) copy.docs = new int[docs.length];
-        System.arraycopy(docs, 0, copy.docs, 0, size);
+        int[] own = docs();
+        if (copy.docs.length < size) copy.docs = new int[own.length];
+        System.arraycopy(own, 0, copy.docs, 0, size);
         copy.size = size;
         return copy;
     }
 
     /** Room for a code for each document, which the next reader overwrites. */
     long[] codes() {
-        if (codes.length < size) codes = new long[docs.length];
+        if (codes.length < size) codes = new long[2 * size];
         return codes;
+    }
+
+    /** Likewise, and for a vector more. */
+    int[] narrowCodes() {
+        if (narrowCodes.length < size + Long.SIZE) narrowCodes = new int[2 * size + Long.SIZE];
+        return narrowCodes;
     }
 
     /** Likewise for a number. */
     public double[] numbers() {
-        if (numbers.length < size) numbers = new double[docs.length];
+        if (numbers.length < size) numbers = new double[2 * size];
         return numbers;
     }
 }

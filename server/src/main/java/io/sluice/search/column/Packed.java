@@ -4,6 +4,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Unsigned codes of one width in bits. Counting is bound by the bytes that it reads, so they are packed with no gaps. They
@@ -32,8 +34,10 @@ final class Packed {
     static Packed zeros(int size, long highestCode) {
         int bits = bitsFor(highestCode);
         byte[][] pages = new byte[Math.ceilDiv(size, PAGE_SIZE)][];
-        for (int page = 0; page < pages.length; page++)
-            pages[page] = new byte[Math.min(PAGE_SIZE, size - page * PAGE_SIZE) * bits / Byte.SIZE + Long.BYTES];
+        for (int page = 0; page < pages.length; page++) {
+            int words = FixedBitSet.bits2words(Math.min(PAGE_SIZE, size - page * PAGE_SIZE));
+            pages[page] = new byte[words * Long.BYTES * bits + CodeLanes.PADDING_BYTES];
+        }
         return new Packed(pages, bits);
     }
 
@@ -95,8 +99,8 @@ final class Packed {
      */
     private byte[] fetched(int[] positions, int from, int to) {
         byte[] page = pages[positions[from] >>> PAGE_SHIFT];
-        int first = positions[from] % PAGE_SIZE * bits / Byte.SIZE;
-        int last = positions[to - 1] % PAGE_SIZE * bits / Byte.SIZE;
+        int first = byteOf(positions[from]);
+        int last = byteOf(positions[to - 1]);
         int lines = (last - first) / LINE_BYTES;
         if (lines > (to - from) * MAX_LINES_PER_READ || lines * MAX_READS_PER_LINE < to - from) return page;
         int sum = 0;
@@ -106,7 +110,41 @@ final class Packed {
         return page;
     }
 
-    void gather(int[] positions, int size, long[] codes) {
+    /** Whether {@link CodeLanes} can take a window that begins there. */
+    private boolean takesWhole(FixedBitSet window, int first) {
+        return CodeLanes.suits(bits) && first % PAGE_SIZE + window.length() <= PAGE_SIZE;
+    }
+
+    private int byteOf(int position) {
+        return position % PAGE_SIZE * bits / Byte.SIZE;
+    }
+
+    /** The last window may reach past the last code. */
+    private static int wordsInUse(FixedBitSet window) {
+        return FixedBitSet.bits2words(window.prevSetBit(window.length() - 1) + 1);
+    }
+
+    /** The codes of a batch that is a window. Null if they must be read one by one. */
+    private int @Nullable [] unpacked(Batch batch) {
+        FixedBitSet window = batch.window();
+        int first = batch.firstOfWindow();
+        if (window == null || !takesWhole(window, first)) return null;
+        int[] codes = batch.narrowCodes();
+        CodeLanes.gather(pages[first >>> PAGE_SHIFT], byteOf(first), bits, window.getBits(), wordsInUse(window), codes);
+        return codes;
+    }
+
+    /** Returns {@link Batch#codes}. */
+    long[] gather(Batch batch) {
+        long[] codes = batch.codes();
+        int size = batch.size();
+        int[] narrow = unpacked(batch);
+        if (narrow == null) gather(batch.docs(), size, codes);
+        else for (int i = 0; i < size; i++) codes[i] = narrow[i];
+        return codes;
+    }
+
+    private void gather(int[] positions, int size, long[] codes) {
         for (int from = 0, to; from < size; from = to) {
             to = endOfPage(positions, from, size);
             gather(fetched(positions, from, to), positions, from, to, codes);
@@ -120,7 +158,14 @@ final class Packed {
     }
 
     /** Adds one to the count of each position's code. */
-    void count(int[] positions, int size, int[] counts) {
+    void count(Batch batch, int[] counts) {
+        int size = batch.size();
+        int[] narrow = unpacked(batch);
+        if (narrow == null) count(batch.docs(), size, counts);
+        else for (int i = 0; i < size; i++) counts[narrow[i]]++;
+    }
+
+    private void count(int[] positions, int size, int[] counts) {
         for (int from = 0, to; from < size; from = to) {
             to = endOfPage(positions, from, size);
             count(fetched(positions, from, to), positions, from, to, counts);
@@ -141,6 +186,20 @@ final class Packed {
             kept = keep(fetched(positions, from, to), positions, from, to, kept, least, span);
         }
         return kept;
+    }
+
+    /** The same for a window that begins at a whole word. If it returns false, it has done nothing. */
+    boolean keep(FixedBitSet window, int first, long least, long span) {
+        if (!takesWhole(window, first)) return false;
+        CodeLanes.keep(
+                pages[first >>> PAGE_SHIFT],
+                byteOf(first),
+                bits,
+                window.getBits(),
+                wordsInUse(window),
+                (int) least,
+                (int) span);
+        return true;
     }
 
     private int keep(byte[] page, int[] positions, int from, int to, int kept, long least, long span) {

@@ -9,6 +9,7 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A field of numbers in one segment at one position, where no document has more than one. Immutable. */
@@ -86,12 +87,11 @@ public final class PackedNumbers {
     /** Puts the batch's values into {@link Batch#numbers}, in no order, and returns how many there are. */
     public int read(Batch batch, MappedField field) {
         if (equals(batch.numbersOf)) return batch.numberCount;
-        long[] found = batch.codes();
-        codes.gather(batch.docs, batch.size, found);
-        int count = batch.size;
+        long[] found = codes.gather(batch);
+        int count = batch.size();
         if (!everyDocHasOne) {
             count = 0;
-            for (int i = 0; i < batch.size; i++) {
+            for (int i = 0; i < batch.size(); i++) {
                 long code = found[i];
                 found[count] = code;
                 count += (int) ((code | -code) >>> 63);
@@ -131,6 +131,14 @@ public final class PackedNumbers {
 
         public boolean has(int doc) {
             return Long.compareUnsigned(codes.get(doc) - first, count) < 0;
+        }
+
+        /** Clears the others from a window that begins at a whole word. If it returns false, it has done nothing. */
+        public boolean keep(FixedBitSet window, int from) {
+            int size = window.cardinality();
+            if (count == 0 || !codes.keep(window, from, first, count - 1)) return false;
+            favorite.onChecked(least, most, size, this::has);
+            return true;
         }
 
         /** Keeps those of the ascending documents, and returns how many they are. */

@@ -80,26 +80,24 @@ public final class PackedTerms {
 
     /** Adds one to the count of each id of each document. */
     public void count(Batch batch, int[] counts) {
-        Batch places = placesOf(batch);
-        ids.count(places.docs, places.size, counts);
+        ids.count(placesOf(batch), counts);
     }
 
     /** For fewer documents than would repay an array of counts. */
     public void forEachId(Batch batch, IntConsumer action) {
         Batch places = placesOf(batch);
-        long[] found = places.codes();
-        ids.gather(places.docs, places.size, found);
-        for (int i = 0; i < places.size; i++) action.accept((int) found[i]);
+        long[] found = ids.gather(places);
+        for (int i = 0; i < places.size(); i++) action.accept((int) found[i]);
     }
 
     /** Where the documents' ids are. Listing them first lets many reads of memory be under way at once. */
     private Batch placesOf(Batch batch) {
         if (starts == null) return batch;
-        long[] firsts = batch.codes();
-        starts.gather(batch.docs, batch.size, firsts);
+        long[] firsts = starts.gather(batch);
+        int[] docs = batch.docs();
         Batch places = batch.part();
-        for (int i = 0; i < batch.size; i++) {
-            int end = (int) starts.get(batch.docs[i] + 1);
+        for (int i = 0; i < batch.size(); i++) {
+            int end = (int) starts.get(docs[i] + 1);
             for (int at = (int) firsts[i]; at < end; at++) places.add(at);
         }
         return places;

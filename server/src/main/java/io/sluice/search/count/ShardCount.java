@@ -80,13 +80,13 @@ final class ShardCount {
         scope.pulse().run();
         // Other threads may be using the shard's own.
         Conditions own = conditions.copy();
-        batch.size = 0;
+        batch.clear();
         for (int doc : docs) batch.add(doc);
         Condition matching = conditions.equals(scope.conditions()) ? condition : own.of(query);
-        batch.size = matching.open(segment, docs.length).keep(batch.docs, batch.size);
-        if (batch.size == 0) return;
+        batch.narrow(matching.open(segment, docs.length).keep(batch.docs(), batch.size()));
+        if (batch.size() == 0) return;
         aggregations
-                .bind(scope.with(own, batch.size, scope.nowMillis()), global)
+                .bind(scope.with(own, batch.size(), scope.nowMillis()), global)
                 .open(segment)
                 .collect(batch, bucket, scope.pulse());
     }

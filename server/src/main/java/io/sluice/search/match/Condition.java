@@ -47,6 +47,10 @@ public sealed interface Condition {
     record InRange(NumberRange range, Weight weight, SegmentColumns columns) implements Condition {
         @Override
         public Matcher open(LeafReaderContext segment) {
+            return openRange(segment);
+        }
+
+        RangeMatcher openRange(LeafReaderContext segment) {
             return new RangeMatcher(range, segment.reader(), columns, new LuceneMatcher(weight, segment));
         }
     }

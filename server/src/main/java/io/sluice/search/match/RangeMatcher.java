@@ -53,6 +53,12 @@ final class RangeMatcher extends Matcher {
         return column != null ? column.keep(docs, size) : files.keep(docs, size);
     }
 
+    /** Clears all but its matches from a window. If it returns false, it has done nothing. */
+    boolean keep(FixedBitSet window, int from) throws IOException {
+        if (column == null) column = range.inMemory(segment, columns, 0);
+        return column != null && column.keep(window, from);
+    }
+
     @Override
     int addTo(FixedBitSet window, int from, int to) throws IOException {
         return files.addTo(window, from, to);

@@ -14,7 +14,7 @@ import org.apache.lucene.util.FixedBitSet;
 
 /**
  * Goes once through the live matches in a part of one segment. Terms are combined as bits, in a window that fits the processor's
- * cache. The documents that are left are then listed, and ranges of numbers are checked on that list.
+ * cache. Ranges of numbers are then checked on what is left, as bits too if that is much, and else as a list.
  */
 public final class Scan {
     private static final int WINDOW_DOCS = 1 << 15;
@@ -22,15 +22,23 @@ public final class Scan {
     /** A range is read from the index if all else leaves over half the documents, and it leaves under one in so many. */
     private static final int DOCS_PER_MATCH_OF_A_LEADING_RANGE = 8;
 
+    /** With so many matches, a window is not worth listing. */
+    private static final int DENSE_MATCHES = 1_024;
+
+    private final int windowDocs = Thresholds.size(WINDOW_DOCS, Long.SIZE);
+    private final int denseFrom = Thresholds.size(DENSE_MATCHES, 12);
     private final Matcher listed;
-    private final List<Matcher> checked = new ArrayList<>();
+    private final List<RangeMatcher> checked = new ArrayList<>();
     private final List<Bits> masks = new ArrayList<>();
     private final FixedBitSet window;
     private final Runnable pulse;
     private final int end;
     private int next;
 
-    /** @param pulse throws if the search is to stop */
+    /**
+     * @param from a multiple of 64
+     * @param pulse throws if the search is to stop
+     */
     public Scan(Condition condition, LeafReaderContext segment, int from, int to, Runnable pulse) throws IOException {
         Condition.All all =
                 condition instanceof Condition.All own ? own : new Condition.All(List.of(condition), List.of());
@@ -44,10 +52,10 @@ public final class Scan {
             } else if (!range.range().covers(segment.reader())) {
                 Bits mask = range.range().listed(segment.reader(), range.columns());
                 if (mask != null) masks.add(mask);
-                else checked.add(member.open(segment));
+                else checked.add(range.openRange(segment));
             }
         }
-        for (Matcher range : List.copyOf(checked)) {
+        for (RangeMatcher range : List.copyOf(checked)) {
             if (candidates > maxDoc / 2 && range.cost() < maxDoc / DOCS_PER_MATCH_OF_A_LEADING_RANGE) {
                 checked.remove(range);
                 required.add(range);
@@ -63,7 +71,7 @@ public final class Scan {
                 : new AllMatcher(required, excluded, maxDoc);
         Bits live = segment.reader().getLiveDocs();
         if (live != null) masks.add(live);
-        this.window = new FixedBitSet(Math.min(to - from, Thresholds.size(WINDOW_DOCS, Long.SIZE)));
+        this.window = new FixedBitSet(Math.min(to - from, windowDocs));
         this.pulse = pulse;
         this.next = from;
         this.end = to;
@@ -77,12 +85,28 @@ public final class Scan {
 
     /** Replaces the batch's documents with the next matches. Returns false if there are no more. */
     public boolean next(Batch batch) throws IOException {
-        batch.size = 0;
-        while (batch.size == 0 && next < end) {
-            while (!batch.isFull() && next < end) batch.add(window, fillWindow());
-            for (Matcher range : checked) batch.size = range.keep(batch.docs, batch.size);
+        batch.clear();
+        while (batch.size() == 0 && next < end) {
+            while (!batch.isFull() && next < end) {
+                int from = fillWindow();
+                if (batch.size() == 0 && window.cardinality() >= denseFrom && checkedAsBits(from)) {
+                    batch.set(window, from);
+                    if (batch.size() > 0) return true;
+                    batch.clear();
+                } else {
+                    batch.add(window, from);
+                }
+            }
+            for (Matcher range : checked) batch.narrow(range.keep(batch.docs(), batch.size()));
         }
-        return batch.size > 0;
+        return batch.size() > 0;
+    }
+
+    private boolean checkedAsBits(int from) throws IOException {
+        for (RangeMatcher range : checked) {
+            if (!range.keep(window, from)) return false;
+        }
+        return true;
     }
 
     /** Counts the matches, and may stop once they are more than the limit. */
@@ -93,7 +117,7 @@ public final class Scan {
                 fillWindow();
                 count += window.cardinality();
             } else if (next(batch)) {
-                count += batch.size;
+                count += batch.size();
             }
         }
         return count;
@@ -105,8 +129,8 @@ public final class Scan {
         int from = next;
         int to = from + Math.min(window.length(), end - from);
         window.clear();
-        // Windows begin at whole words, which makes masking them quicker.
-        next = Math.max(to, listed.addTo(window, from, to) & -Long.SIZE);
+        // Each window is then one page of a column.
+        next = Math.max(to, listed.addTo(window, from, to) & -windowDocs);
         for (Bits mask : masks) mask.applyMask(window, from);
         return from;
     }
