@@ -16,6 +16,9 @@ public final class LoadMeter {
     /** However long it was over its share, it is back within this much of the load's end. */
     private static final double MOST_OWED_NANOS = 2e9;
 
+    /** A costly search may wait about this many times as long as a cheap one, by their targets. */
+    private static final int COSTLY_PATIENCE = 6;
+
     private final int processors;
     private final LongSupplier nanos;
     private final Quoted cheap;
@@ -45,6 +48,12 @@ public final class LoadMeter {
         return new Quote(wait + duty.addedWaitNanos, lane.usualAfter(wait, now) + duty.addedWaitNanos);
     }
 
+    /** How hard searches are pressed: what a cheap one would wait now, or a part of what a costly one would, if that is more. */
+    public long strainNanos() {
+        long now = nanos.getAsLong();
+        return Math.max(cheap.queue.waitNanos(now), costly.queue.waitNanos(now) / COSTLY_PATIENCE);
+    }
+
     public void onSearched(ShardId shard, long cpuNanos) {
         shards.onSearched(shard, cpuNanos);
     }
@@ -61,8 +70,7 @@ public final class LoadMeter {
      */
     public synchronized NodeLoad report(int warmth, Map<ShardId, Long> seqNos) {
         long now = nanos.getAsLong();
-        long wait = Math.max(cheap.queue.waitNanos(now), costly.queue.waitNanos(now) / Overload.COSTLY_PATIENCE);
-        return new NodeLoad(warmth, overload.given(wait, now / 1_000_000), processors, shards.costs(seqNos, now));
+        return new NodeLoad(warmth, overload.given(strainNanos(), now / 1_000_000), processors, shards.costs(seqNos, now));
     }
 
     private void settle(long now) {

@@ -2,9 +2,6 @@ package io.sluice.load;
 
 /** Tells whether searches have been queueing for most of the last few seconds. A pause or a burst does not count. For one thread. */
 final class Overload {
-    /** A costly search may wait this many times as long as a cheap one, as in the limits past which they are refused. */
-    static final int COSTLY_PATIENCE = 4;
-
     private static final double HALF_LIFE_MILLIS = 2_000;
 
     /** One look after a long pause says little about the time between. */
@@ -13,7 +10,7 @@ final class Overload {
     private double shareOfTime;
     private long lastMillis;
 
-    /** The delay is how long a cheap search would wait. */
+    /** The delay is that of {@link LoadMeter#strainNanos}. */
     boolean given(long delayNanos, long nowMillis) {
         double kept = Math.pow(0.5, Math.clamp(nowMillis - lastMillis, 0, LONGEST_LOOK_MILLIS) / HALF_LIFE_MILLIS);
         shareOfTime = kept * shareOfTime + (delayNanos > Quote.NOTICEABLE_NANOS ? 1 - kept : 0);

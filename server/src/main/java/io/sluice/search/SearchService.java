@@ -118,11 +118,6 @@ public final class SearchService implements AutoCloseable {
         return lanes.cheap().admits();
     }
 
-    /** How long the oldest queued search has waited. */
-    public long delayNanos() {
-        return lanes.cheap().delayNanos();
-    }
-
     public LoadMeter load() {
         return lanes.load();
     }

@@ -22,6 +22,13 @@ final class DownloadBrakeTest {
         assertThat(Duration.ofNanos(sleptNanos.get())).isBetween(Duration.ofMinutes(10), Duration.ofMinutes(15));
     }
 
+    @Test
+    void aShortDownloadGivesWayInProportionToTheSearchesWait() {
+        brake.watch(() -> Duration.ofMillis(10).toNanos());
+        download(100);
+        assertThat(Duration.ofNanos(sleptNanos.get())).isEqualTo(Duration.ofSeconds(8));
+    }
+
     private void download(int megabytes) {
         for (int i = 0; i < megabytes; i++) brake.accept(1_000_000);
     }
