@@ -45,3 +45,12 @@ that wait on a node that nobody had asked, but the launcher asks every node, so 
 Cleanup can remove an object between the read of a head and the read of a file. Registering the check as a copy would pin
 the checkpoint, but would need a running cluster and would write to the bucket. A problem is damage only if a second look,
 starting again from the head, meets the same one. Files that passed are not read twice.
+
+## Lag after a slow load
+
+With slow reads, or after a restart, the reported lag was seconds too high. After applying a checkpoint, a copy counted from when it had begun to apply it. That
+is the earliest at which it can have heard of the next one, which may have come at the very end. It now keeps the time at which it heard of each checkpoint that it lacks.
+
+That was not all of it. With 1.5 s added to a replica's reads, one sample was still 2.9 s too high: a status is up to 200 ms old, so it showed the whole of a
+lag that had just ended. The end of a long lag now renews the status. Of 368 samples beside a polling client, the worst were then 0.2 s low and 1.05 s high.
+The high ones were one stretch, probably a checkpoint that changed no document.

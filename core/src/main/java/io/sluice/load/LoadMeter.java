@@ -70,7 +70,8 @@ public final class LoadMeter {
      */
     public synchronized NodeLoad report(int warmth, Map<ShardId, Long> seqNos) {
         long now = nanos.getAsLong();
-        return new NodeLoad(warmth, overload.given(strainNanos(), now / 1_000_000), processors, shards.costs(seqNos, now));
+        return new NodeLoad(
+                warmth, overload.given(strainNanos(), now / 1_000_000), processors, shards.costs(seqNos, now));
     }
 
     private void settle(long now) {

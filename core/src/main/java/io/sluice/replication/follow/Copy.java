@@ -33,6 +33,9 @@ public final class Copy {
     private static final long FIRST_RETRY_MILLIS = 100;
     private static final long MAX_RETRY_MILLIS = 3_000;
 
+    /** When a lag this long ends, the node's status must not go on showing it until its next turn. */
+    private static final long NOTICED_LAG_MILLIS = 750;
+
     /** One failure can be a race with the local primary's deletions. Several are the disk's. */
     private static final int FAILURES_TO_REPORT = 3;
 
@@ -256,11 +259,12 @@ public final class Copy {
         current.load(manifest, promoting || proofs.serving(), () -> open);
         boolean wasServing = proofs.serving();
         applied = manifest;
+        boolean wasLate = lag.millis(node.now()) >= NOTICED_LAG_MILLIS;
         lag.onApplied(manifest.id());
         failures = 0;
         proofs.onApplied(manifest.id());
         changes.announce();
-        if (!wasServing) node.statusChanged().run();
+        if (!wasServing || wasLate) node.statusChanged().run();
     }
 
     private void onFailure(RuntimeException e) {

@@ -1,0 +1,50 @@
+# Balancing by load
+
+## The problem
+
+Shards were dealt by their number. On 300 machines the largest group had 30% more items than the mean, all three of its replicas were full, and one full
+group fails every whole-catalog search. Choosing among a group's replicas cannot help with that.
+
+## What is weighed
+
+Each node charges a job's processor time to its shards, by their numbers of documents, plus 0.3 ms for each call, which is about what the network threads
+spend on it. So a slow host makes its shards look dear, and the planner needs no figure for a host's speed. Writes are the growth of the sequence number,
+which every copy knows, so the write path needed no meter.
+
+| Option | Verdict |
+|---|---|
+| One score that adds bytes, searches and writes | Not built. A group could then be full of searches and count as light for its small shards |
+| The worst of the three, against the mean | Chosen. A floor for each keeps an idle cluster from being balanced on noise |
+| Replace the rule by number with it | No. New shards weigh nothing, and a new group must fill at once. That rule now makes only moves that leave the heavier of the two groups no heavier |
+| A fixed patience | No: a burst of ten times on one shard would copy 400 GB. An imbalance must have lasted as long as the copying would take, as in renting skis before buying them |
+
+Five or six equal shards already differ by 13%, so the threshold is 1.2, and swaps are tried as well as moves.
+
+Reading the code for a full restart showed a trap. The planner puts shards back on their disks before it knows their sizes, and the rule by number would then
+have undone all balancing. A group is now left alone until each stored shard has told its size. What searches cost is still forgotten in a full restart, so
+groups that were uneven in number only for their searches can be evened out again.
+
+## Loans
+
+A shard that is most of a group's searches cannot be placed well anywhere. It gets more replicas on other groups' nodes, each of which follows one more writer
+for two store requests a second. The layout needed no new field: a goal with more copies than the index asks for is a loan, and a new controller reads it so.
+
+Our first rule gave a loan back once the group would weigh under 1.1. The last one then stayed for ever in a group of six ordinary shards, which weighs 1.125.
+
+## Zones
+
+Groups swapped members only to gain a zone that they lacked, so two zones could be left at three and one. A swap now needs only to lower the sum of the squares of
+the counts. That cannot cure four copies in three zones: a third of the groups lose two nodes with a zone, and the two that are left must do the work of four.
+
+## Planning time
+
+`LargeClusterTest`, CPU of the plans that change the layout when a writer fails and returns:
+
+| Nodes | Shards | Shards in the group | ms |
+|---|---|---|---|
+| 12 | 16 | 5 or 6 | 0.11 |
+| 300 | 400 | 5 or 6 | 0.18 |
+| 1,000 | 1,333 | 5 or 6 | 0.28 |
+| 1,000 | 4,000 | 16 | 0.96 |
+
+So it follows the shards that fail over, and hardly the cluster. A quiet second costs 1.9 ms at 1,000 nodes, balancing included. We left both.
