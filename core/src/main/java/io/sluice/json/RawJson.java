@@ -1,5 +1,7 @@
 package io.sluice.json;
 
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
@@ -54,10 +56,7 @@ public final class RawJson {
     public static RawJson object(Map<String, RawJson> members) {
         Joiner out = new Joiner('{');
         members.forEach((name, value) -> {
-            out.next().write('"');
-            out.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(name));
-            out.write('"');
-            out.write(':');
+            writeName(name, out.next());
             out.write(value.bytes, value.start, value.length());
         });
         return out.end('}');
@@ -90,19 +89,63 @@ public final class RawJson {
         return members;
     }
 
-    /** This object with other values for some of its members, and every other byte as it is. */
-    public RawJson withValues(Map<String, RawJson> values) {
+    /**
+     * This object, which is known to be valid, with other values for some of its members. It decodes none, since every hit
+     * of a search may come here.
+     *
+     * @param replace gives a member's new value from its name and its old one, or null to keep that
+     * @param compact whether to write names and separators as {@link #object} does, or to keep them as they are
+     */
+    public RawJson withValues(BiFunction<String, RawJson, @Nullable RawJson> replace, boolean compact) {
         ByteArrayOutputStream out = new ByteArrayOutputStream(length() + 32);
         int copied = start;
-        for (Map.Entry<String, RawJson> member : members().entrySet()) {
-            RawJson value = values.get(member.getKey());
-            if (value == null) continue;
-            out.write(bytes, copied, member.getValue().start - copied);
-            out.write(value.bytes, value.start, value.length());
-            copied = member.getValue().end;
+        int lastEnd = start;
+        try (JsonParser parser = Json.MAPPER.createParser(bytes, start, length())) {
+            parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
+            for (String name = parser.nextFieldName(); name != null; ) {
+                parser.nextToken();
+                int from = tokenStart(parser);
+                String next = parser.skipChildren().nextFieldName();
+                int to = endOfValueBefore(tokenStart(parser));
+                if (compact && from - lastEnd != name.length() + ",\"\":".length()) {
+                    out.write(bytes, copied, lastEnd - copied);
+                    out.write(lastEnd == start ? '{' : ',');
+                    writeName(name, out);
+                    copied = from;
+                }
+                RawJson value = replace.apply(name, new RawJson(bytes, from, to));
+                if (value != null) {
+                    out.write(bytes, copied, from - copied);
+                    out.write(value.bytes, value.start, value.length());
+                    copied = to;
+                }
+                lastEnd = to;
+                name = next;
+            }
+        } catch (IOException e) {
+            throw Json.malformed(e);
         }
-        out.write(bytes, copied, end - copied);
+        out.write(bytes, copied, (compact && lastEnd > start ? lastEnd : end - 1) - copied);
+        out.write('}');
         return of(out.toByteArray());
+    }
+
+    private int tokenStart(JsonParser parser) {
+        return start + (int) parser.currentTokenLocation().getByteOffset();
+    }
+
+    /** No value ends in a comma or in white space. */
+    private int endOfValueBefore(int token) {
+        int at = token;
+        while (bytes[at - 1] == ',' || isSpace(bytes[at - 1])) at--;
+        return at;
+    }
+
+    private static void writeName(String name, ByteArrayOutputStream out) {
+        out.write('"');
+        out.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(name));
+        out.write('"');
+        out.write(':');
     }
 
     public List<RawJson> elements() {

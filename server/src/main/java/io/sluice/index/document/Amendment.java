@@ -2,10 +2,8 @@ package io.sluice.index.document;
 
 import io.sluice.json.RawJson;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What turns an indexed document into a later revision of itself: new values for some fields that have one number, date
@@ -61,21 +59,23 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
         return edits.isEmpty() ? source : edited(RawJson.of(source), "", edits).toBytes();
     }
 
+    /** Every edit is of a field within the object, whose own path is the prefix. */
     private static RawJson edited(RawJson object, String prefix, List<Edit> edits) {
-        Map<String, RawJson> members = object.members();
-        Map<String, RawJson> values = new HashMap<>();
         boolean compacts = false;
+        for (Edit edit : edits) compacts |= edit.compacts;
+        return object.withValues((name, old) -> edited(prefix, name, old, edits), compacts);
+    }
+
+    private static @Nullable RawJson edited(String prefix, String name, RawJson old, List<Edit> edits) {
+        int end = prefix.length() + name.length();
+        List<Edit> within = null;
         for (Edit edit : edits) {
-            if (!edit.field.startsWith(prefix)) continue;
-            compacts |= edit.compacts;
-            int dot = edit.field.indexOf('.', prefix.length());
-            String name = edit.field.substring(prefix.length(), dot < 0 ? edit.field.length() : dot);
-            RawJson old = Objects.requireNonNull(members.get(name), "an amended field is not in its source");
-            values.computeIfAbsent(
-                    name, _ -> dot < 0 ? RawJson.of(edit.json) : edited(old, prefix + name + '.', edits));
+            if (!edit.field.startsWith(name, prefix.length())) continue;
+            if (edit.field.length() == end) return RawJson.of(edit.json);
+            if (edit.field.charAt(end) != '.') continue;
+            if (within == null) within = new ArrayList<>();
+            within.add(edit);
         }
-        if (!compacts) return object.withValues(values);
-        members.putAll(values);
-        return RawJson.object(members);
+        return within == null ? null : edited(old, prefix + name + '.', within);
     }
 }
