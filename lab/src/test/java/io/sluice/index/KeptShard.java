@@ -16,9 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -36,7 +34,6 @@ public final class KeptShard implements Closeable {
     private final Path scratch = Files.createTempDirectory("sluice-shard");
     private final IndexResources resources;
     private final LuceneStorage storage;
-    private final Set<String> large = new HashSet<>();
     private long checkpoint;
 
     public KeptShard(Path kept, Analyzer analyzer) throws IOException {
@@ -52,7 +49,6 @@ public final class KeptShard implements Closeable {
         });
         List<ReaderState.Segment> segments = new ArrayList<>();
         for (IndexFile file : files) {
-            if (file.length() > files.getFirst().length() / 2) large.add(IndexFileNames.parseSegmentName(file.name()));
             if (!storage.has(file)) throw new IOException("the shard did not take " + file);
             if (file.name().endsWith(SegmentFiles.DATA))
                 segments.add(ReaderState.Segment.asWritten(IndexFileNames.parseSegmentName(file.name())));
@@ -67,11 +63,6 @@ public final class KeptShard implements Closeable {
             long length = in.transferTo(OutputStream.nullOutputStream());
             return new IndexFile(file.getFileName().toString(), length, (int) checksum.getValue());
         }
-    }
-
-    /** Unless a fifth of the shard is deleted. */
-    public boolean isNeverMerged(String segment) {
-        return large.contains(segment);
     }
 
     /** Waits for merges first, so that runs agree on the segments. The caller closes the view. */

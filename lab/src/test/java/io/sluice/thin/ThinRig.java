@@ -12,7 +12,6 @@ import io.sluice.index.KeptShard;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.StoredDocument;
-import io.sluice.index.writer.ShardWriter;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.search.lucene.LuceneSearch;
@@ -147,11 +146,8 @@ public final class ThinRig implements Callable<Integer> {
             shard.writer.delete(header.id());
             return;
         }
-        ShardWriter.Found found =
-                isPartial(write) && !reindex ? shard.writer.find(header.id(), false, List.of()) : null;
-        // A thin listing has no source for a merge to fold an amendment into.
-        if (found != null && shard.isNeverMerged(found.place().segment())) {
-            shard.writer.amend(header.id(), found.place(), new Amendment(2, seqNo, 1, List.of(listings.edit(write))));
+        if (isPartial(write) && !reindex) {
+            shard.writer.amend(header.id(), null, new Amendment(2, seqNo, 1, List.of(listings.edit(write))));
             return;
         }
         var fields = listings.fields(Write.of(write.item(), write.run(), write.number(), Write.Kind.WHOLE));
