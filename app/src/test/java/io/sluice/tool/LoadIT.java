@@ -129,6 +129,31 @@ class LoadIT {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'properties': {'list': {'type': 'double', 'copy_to': 'any'}, 'sale': {'type': 'double', 'copy_to': 'any'}}",
+                "'properties': {'list': {'type': 'double', 'copy_to': 'any'}, 'sale': {'type': 'double'}}",
+                "'dynamic_templates': [{'all': {'match': '*l*', 'mapping': {'type': 'double', 'copy_to': 'any'}}}]"
+            })
+    void anUnmappedTargetOfCopyToGetsTheTypeOfItsFirstValue(String mappings) throws IOException {
+        String index = "copied" + mappings.length();
+        CLUSTER.createIndex(
+                index,
+                ("{'settings': {'number_of_shards': 4, 'number_of_replicas': 0}, 'mappings': {" + mappings + "}}")
+                        .replace('\'', '"'));
+        String later = mappings.endsWith("'double'}}") ? "{\"any\": 10}\n" : "{\"sale\": 10}\n";
+
+        load(index, ("{\"list\": 10.99}\n" + later.repeat(200)).getBytes(StandardCharsets.UTF_8), "--batch=3")
+                .succeeded();
+
+        assertThat(CLUSTER.get("/" + index + "/_mapping")
+                        .ok()
+                        .at("/" + index + "/mappings/properties/any/type")
+                        .asText())
+                .isEqualTo("float");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"--id-field=_id", "--source-field=_source", "--routing-field=_routing"})
     void eachHitKeepsItsOwnRoutingOrNone(String option) throws IOException {
         String index = "hits" + option.length();

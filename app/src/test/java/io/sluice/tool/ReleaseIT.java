@@ -6,26 +6,59 @@ import io.sluice.launch.PortBlock;
 import io.sluice.launch.Script;
 import io.sluice.security.Security;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The archive, unpacked elsewhere and used as docs/migrating.md uses it, over TLS. It needs the packaged jar. */
+/** The archive, unpacked elsewhere and used as its README and docs/migrating.md use it. It needs the packaged jar. */
 class ReleaseIT {
     @TempDir
     Path folder;
 
     private String password = "";
 
-    @Test
-    void runsOutsideTheCheckout() throws Exception {
+    @BeforeEach
+    void unpack() throws Exception {
         String archive = run(Path.of("bin/release").toAbsolutePath() + " --no-build")
                 .succeeded()
                 .output()
                 .strip();
         run("tar -xzf '" + archive + "' && mv sluice-* 'my sluice' && ln -s 'my sluice/bin/sluice' sluice")
                 .succeeded();
+    }
+
+    @Test
+    void theCommandsOfItsReadmeWork() throws Exception {
+        String readme = Files.readString(folder.resolve("my sluice/README.md"));
+        String commands = Pattern.compile("(?s)```sh\n(.*?)```")
+                .matcher(readme)
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining());
+        try (PortBlock ports = PortBlock.reserve()) {
+            try {
+                assertThat(run("set -e; cd 'my sluice'\n" + commands.replace("9200", String.valueOf(ports.first())))
+                                .succeeded()
+                                .output())
+                        .contains("2 loaded, 0 rejected", "oak desk", "\"state\":\"SUCCESS\"", "{\"count\":2,")
+                        .doesNotContain("brass lamp", "\"error\"");
+            } finally {
+                run("./sluice down --dir 'my sluice/shop'");
+            }
+        }
+        assertThat(Pattern.compile("]\\((.*?)\\)").matcher(readme).results().map(link -> link.group(1)))
+                .isNotEmpty()
+                .allSatisfy(link ->
+                        assertThat(folder.resolve("my sluice").resolve(link)).isNotEmptyFile());
+    }
+
+    @Test
+    void runsOutsideTheCheckout() throws Exception {
         for (String file : List.of("LICENSE", "CHANGELOG.md", "docs/runbook.md", "ops/systemd/sluice-node.service"))
             assertThat(folder.resolve("my sluice").resolve(file)).isNotEmptyFile();
         run("./sluice secure --dir keys --hosts localhost").succeeded();

@@ -22,6 +22,6 @@ public interface ShardHost {
     /** Whether the shard's index is known to be deleted, which is final. It does not block. */
     boolean isDeleted(ShardId shard);
 
-    /** How often the shard publishes, in milliseconds, or -1 for only on request. It does not block. */
+    /** The index's refresh interval in milliseconds, or -1 for the longest allowed. It does not block. */
     long refreshIntervalMillis(ShardId shard);
 }

@@ -50,6 +50,8 @@ class AnswerShapeTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'terms':{'field':'sold','size':1}} | {'lterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':1,'buckets':[{'key':0,'key_as_string':'false','doc_count':2}]}}
+            {'terms':{'field':'weight','include':[0.1]}} | {'dterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':0.10000000149011612,'doc_count':1}]}}
+            {'terms':{'field':'weight','exclude':[0.1]}} | {'dterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[]}}
             {'terms':{'field':'price','include':[10]}} | {'dterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':10.0,'doc_count':1}]}}
             {'terms':{'field':'brand','size':1,'shard_size':1,'show_term_doc_count_error':true}} | {'sterms#a':{'doc_count_error_upper_bound':1,'sum_other_doc_count':1,'buckets':[{'key':'acme','doc_count_error_upper_bound':0,'doc_count':2}]}}
             {'terms':{'field':'brand','size':1,'order':{'p.avg':'asc'}},'aggs':{'p':{'stats':{'field':'price'}}}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':2,'buckets':[{'key':'bolt','doc_count':1,'stats#p':{'count':1,'min':12.0,'max':12.0,'avg':12.0,'sum':12.0}}]}}

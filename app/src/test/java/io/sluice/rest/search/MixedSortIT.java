@@ -193,9 +193,37 @@ class MixedSortIT {
         }
     }
 
+    @Test
+    void sumsAndMeansOfLongsAreExactOrRefused() {
+        CLUSTER.createIndex("huge", "{}");
+        long max = Long.MAX_VALUE;
+        List<List<Long>> documents = List.of(
+                List.of(max, 1L), List.of(-max, -max, max, max, 7L), List.of(max - 1, max - 3), List.of(-4L, -1L));
+        for (int id = 0; id < documents.size(); id++)
+            CLUSTER.call("PUT", "/huge/_doc/" + id + "?refresh", "{\"n\":" + documents.get(id) + "}")
+                    .ok();
+
+        assertThat(post("/huge/_search", json("{'sort':{'n':{'mode':'avg'}}}"))
+                        .ok()
+                        .findValues("sort"))
+                .hasToString("[[-2], [1], [" + (1L << 62) + "], [" + (max - 2) + "]]");
+        assertThat(post("/huge/_search", json("{'sort':{'n':{'mode':'median'}}}"))
+                        .ok()
+                        .findValues("sort"))
+                .hasToString("[[-2], [7], [" + (1L << 62) + "], [" + (max - 2) + "]]");
+        ObjectNode bySum = json("{'sort':{'n':{'mode':'sum'}}}");
+        TestCluster.Response refused = post("/huge/_search", bySum);
+        assertThat(refused.status()).isEqualTo(400);
+        assertThat(refused.body()).contains("more than a long holds");
+        bySum.set("query", json("{'ids':{'values':['1','3']}}"));
+        assertThat(post("/huge/_search", bySum).ok().findValues("sort")).hasToString("[[-5], [7]]");
+    }
+
     private String randomKeys(List<Type> mix) {
         boolean unsigned = mix.stream().anyMatch(type -> type.kind().equals("unsigned"));
         String mode = unsigned ? pick("min", "max") : pick("min", "max", "sum", "avg", "median");
+        // Some of that index's sums do not fit a long, and are refused.
+        if (mode.equals("sum") && mix.stream().anyMatch(type -> type.index().equals("long"))) mode = "avg";
         String options = pick(randomOrder(), randomOrder(), "'missing':9.99");
         return pick("", "'tie',") + "{'many':{'mode':'" + mode + "'," + options + "}}" + pick("", ",{'one':'desc'}");
     }

@@ -34,7 +34,8 @@ final class Fractions {
         return warnings;
     }
 
-    private static String typeOf(String path, JsonNode mappings) {
+    /** Empty if the path is not a mapped field. */
+    static String typeOf(String path, JsonNode mappings) {
         JsonNode field = mappings;
         for (String name : path.split("\\.", -1))
             field = field.path("properties").path(name);

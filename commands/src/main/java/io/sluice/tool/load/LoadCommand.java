@@ -61,7 +61,6 @@ public final class LoadCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions servers;
 
-    private final NewFields newFields = new NewFields();
     private final Fractions fractions = new Fractions();
 
     @Override
@@ -76,7 +75,8 @@ public final class LoadCommand implements Callable<Integer> {
                         file.equals("-") ? new FileInputStream(FileDescriptor.in) : new FileInputStream(file);
                 Connection connection = Connection.open(servers)) {
             try (progress) {
-                load(in, new BulkSender(connection.client()::call, index, patience, tally), progress);
+                NewFields newFields = new NewFields(UnmappedTargets.filledBy(mappings(connection)));
+                load(in, new BulkSender(connection.client()::call, index, patience, tally), newFields, progress);
             } finally {
                 System.out.println(tally.summary());
             }
@@ -84,15 +84,17 @@ public final class LoadCommand implements Callable<Integer> {
             if (tally.isEmpty()) throw new IOException("the input has no documents");
             if (tally.loaded.sum() + tally.moved.sum() > 0) {
                 connection.call("POST", "/" + Connection.segment(index) + "/_refresh");
-                fractions
-                        .warnings(connection.call("GET", "/" + Connection.segment(index) + "/_mapping"))
-                        .forEach(progress::report);
+                fractions.warnings(mappings(connection)).forEach(progress::report);
             }
         }
         return tally.rejected() == 0 ? 0 : SOME_REJECTED;
     }
 
-    private void load(FileInputStream in, BulkSender sender, Progress progress)
+    private JsonNode mappings(Connection connection) throws IOException, InterruptedException {
+        return connection.call("GET", "/" + Connection.segment(index) + "/_mapping?ignore_unavailable=true");
+    }
+
+    private void load(FileInputStream in, BulkSender sender, NewFields newFields, Progress progress)
             throws IOException, InterruptedException, ExecutionException {
         long size = !file.equals("-") && Files.isRegularFile(Path.of(file))
                 ? in.getChannel().size()
@@ -108,30 +110,31 @@ public final class LoadCommand implements Callable<Integer> {
             long dueNanos = System.nanoTime();
             for (Lines.Line line; (line = lines.next()) != null; ) {
                 ItemParser.Parsed parsed = parse(line, sender.tally());
-                if (parsed != null) deal(parsed.item(), parsed.source(), lanes);
+                if (parsed != null) deal(parsed.item(), parsed.source(), newFields, lanes);
                 if (rate > 0) dueNanos = pace(dueNanos);
                 if (line.number() % bulk == 0)
                     progress.show(size == 0 ? 0 : in.getChannel().position(), size, sender.tally()::summary);
             }
-            finish(lanes);
+            finish(newFields, lanes);
         } finally {
             threads.shutdownNow();
             for (Lane lane : lanes) lane.close();
         }
     }
 
-    private void deal(Item item, JsonNode source, List<Lane> lanes) throws ExecutionException, InterruptedException {
+    private void deal(Item item, JsonNode source, NewFields newFields, List<Lane> lanes)
+            throws ExecutionException, InterruptedException {
         fractions.note(item.line(), source);
         Map<String, String> kinds = newFields.in(source);
         if (newFields.mustWait(kinds)) {
-            finish(lanes);
+            finish(newFields, lanes);
             kinds = newFields.in(source);
         }
         newFields.onSending(kinds);
         lanes.get(Math.floorMod(item.id().hashCode(), parallel)).add(item, kinds.keySet());
     }
 
-    private void finish(List<Lane> lanes) throws ExecutionException, InterruptedException {
+    private void finish(NewFields newFields, List<Lane> lanes) throws ExecutionException, InterruptedException {
         for (Lane lane : lanes) lane.flush();
         for (Lane lane : lanes) lane.await();
         newFields.onAllDone();

@@ -2,9 +2,11 @@ package io.sluice.tool.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Keeps lines that are loaded side by side from giving a field another type than loading them in order would. A field is
@@ -15,12 +17,22 @@ final class NewFields {
     /** Forgetting is safe, and costs one more wait. Only input with ids for keys has this many. */
     private static final int MAX_PATHS = 200_000;
 
+    /** Stands for every target of {@code copy_to}. No field has this path. */
+    private static final String COPIES = "..";
+
+    private final Predicate<String> fillsUnmappedTarget;
     private final Set<String> settled = ConcurrentHashMap.newKeySet();
     private final Map<String, String> racing = new HashMap<>();
+
+    /** Lines with different fields can race for one target of {@code copy_to}. The predicate says which paths may. */
+    NewFields(Predicate<String> fillsUnmappedTarget) {
+        this.fillsUnmappedTarget = fillsUnmappedTarget;
+    }
 
     /** The kinds of value that a document has for each unsettled path. */
     Map<String, String> in(JsonNode source) {
         Map<String, String> kinds = new HashMap<>(0);
+        Map<String, String> copied = new LinkedHashMap<>(0);
         Leaves.forEach(source, (path, value) -> {
             if (settled.contains(path)) return;
             // An object on the way to a value races with any value in its own place.
@@ -28,7 +40,9 @@ final class NewFields {
                 if (!settled.contains(path.substring(0, dot))) note(path.substring(0, dot), "{}", kinds);
             }
             note(path, kindOf(value), kinds);
+            if (fillsUnmappedTarget.test(path)) copied.putIfAbsent(path, kindOf(value));
         });
+        if (!copied.isEmpty()) kinds.put(COPIES, copied.toString());
         return kinds;
     }
 

@@ -6,9 +6,11 @@ import io.sluice.json.JsonOptions;
 import io.sluice.query.Automatons;
 import io.sluice.query.Regexps;
 import io.sluice.search.syntax.Options;
+import io.sluice.search.syntax.Scalars;
 import java.math.BigInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
@@ -39,8 +41,17 @@ interface TermFilter {
         if (filter.isArray() && filter.valueStream().anyMatch(value -> value.isNull() || value.isContainerNode()))
             throw SluiceException.parsing("[" + name + "] may list only strings, numbers and booleans");
         if (filter.isArray())
-            return column -> filter.valueStream().map(column::keyOf).collect(Collectors.toSet())::contains;
+            return column ->
+                    filter.valueStream().flatMap(value -> keysOf(value, column)).collect(Collectors.toSet())::contains;
         return filter.isObject() ? partition(Options.of(name, filter)) : pattern(name, filter.asText());
+    }
+
+    /** A listed 19.9 stands for the float that 19.9 was indexed as, and for a {@code missing} value, which is not rounded. */
+    private static Stream<Object> keysOf(JsonNode value, Column column) {
+        Object key = column.keyOf(value);
+        return column instanceof NumberColumn numbers && numbers.parseBound(value) != numbers.parse(value)
+                ? Stream.of(key, Scalars.key(numbers.parseBound(value)))
+                : Stream.of(key);
     }
 
     private static TermFilter partition(JsonOptions options) {

@@ -108,20 +108,38 @@ final class NumberSort {
         int count = values.docValueCount();
         int used = key.mode() == Mode.MEDIAN ? 2 - count % 2 : count;
         for (int skip = (count - used) / 2; skip > 0; skip--) values.nextValue();
-        long wholeSum = 0;
+        if (whole) return key.mode() == Mode.SUM ? wholeSum(values, used) : wholeMean(values, used);
         double sum = 0;
-        for (int i = 0; i < used; i++) {
+        for (int i = 0; i < used; i++) sum += field.decode(values.nextValue());
+        double result = key.mode() == Mode.SUM ? sum : sum / used;
+        return sortable(single ? (float) result : result);
+    }
+
+    private long wholeSum(SortedNumericDocValues values, int count) throws IOException {
+        long sum = 0;
+        int wraps = 0;
+        for (int i = 0; i < count; i++) {
             long value = values.nextValue();
-            wholeSum += value;
-            sum += field.decode(value);
+            long next = sum + value;
+            if ((next < sum) != (value < 0)) wraps += Long.signum(value);
+            sum = next;
         }
-        if (!whole) {
-            double result = key.mode() == Mode.SUM ? sum : sum / used;
-            return sortable(single ? (float) result : result);
+        if (wraps != 0)
+            throw SluiceException.illegalArgument(
+                    "a document's values of " + field + " add up to more than a long holds, so [sum] cannot sort it");
+        return sum;
+    }
+
+    /** Exact, with a half rounded up. Dividing each value first keeps the sum within a long. */
+    private static long wholeMean(SortedNumericDocValues values, int count) throws IOException {
+        long quotients = 0;
+        long remainders = 0;
+        for (int i = 0; i < count; i++) {
+            long value = values.nextValue();
+            quotients += Math.floorDiv(value, count);
+            remainders += Math.floorMod(value, count);
         }
-        // A sum past the range of a long wraps around, as OpenSearch's REST suite demands.
-        if (key.mode() == Mode.SUM || used == 1) return wholeSum;
-        return Math.round((key.mode() == Mode.AVG ? (double) wholeSum : sum) / used);
+        return quotients + (2 * remainders + count) / (2L * count);
     }
 
     private FieldComparatorSource combining(long missing) {
