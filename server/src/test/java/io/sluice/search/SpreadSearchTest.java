@@ -56,6 +56,20 @@ class SpreadSearchTest {
     }
 
     @Test
+    void aPageThatIsSpreadOverTheNodesNeedsNoSecondRoundAndOneThatIsNotStillHasEveryHit() {
+        rig.nodes().forEach(node -> node.received.clear());
+        for (String word : List.of("red", "blue")) {
+            JsonNode answer =
+                    rig.node("client").search("", "{'query':{'match':{'title':'%s'}},'sort':'price'}".formatted(word));
+            assertThat(answer.findValuesAsText("price"))
+                    .containsExactly("0", "1", "2", "3", "4", "5", "6", "7", "8", "9");
+            assertThat(rig.nodes())
+                    .filteredOn(node -> node.received.contains("search/fetch"))
+                    .hasSize(word.equals("red") ? 0 : 1);
+        }
+    }
+
+    @Test
     void busyNodesCostItNoSearchWhileEachShardHasAnotherReplica() {
         List<RigNode> busy =
                 rig.nodes().stream().filter(node -> node.name.endsWith("1")).toList();

@@ -4,6 +4,7 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.search.gather.Selector.Choice;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.request.SearchRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -122,9 +123,11 @@ final class FanOut {
 
     private Share share(int shards, int calls) {
         if (shards == search.shards().size()) return Share.WHOLE;
-        long fetches = (long) search.task().body().request().window() * calls;
-        return oneRound || fetches - search.task().body().request().size() <= MAX_WASTED_FETCHES
-                ? Share.FETCH_ALL
+        SearchRequest request = search.task().body().request();
+        if (oneRound || (long) request.window() * calls - request.size() <= MAX_WASTED_FETCHES) return Share.FETCH_ALL;
+        boolean fewFromEach = request.window() <= calls;
+        return fewFromEach && (long) NodeQuery.LIKELY_HITS * calls - request.size() <= MAX_WASTED_FETCHES
+                ? Share.FETCH_BEST
                 : Share.FETCH_LATER;
     }
 }

@@ -16,6 +16,7 @@ import io.sluice.search.hit.Matches;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.Task;
 import io.sluice.search.request.SearchRequest;
@@ -90,6 +91,7 @@ public final class LuceneSearch {
         List<Hit> hits = switch (share) {
             case WHOLE -> run.fetch(matches.hits(), request.from());
             case FETCH_ALL -> run.fetch(matches.hits(), 0);
+            case FETCH_BEST -> fetchBest(run, matches.hits());
             case FETCH_LATER -> matches.hits();
         };
         Encoder buckets = new Encoder();
@@ -105,6 +107,13 @@ public final class LuceneSearch {
                                 hits),
                         buckets.toBytes()),
                 run.compiled.values().stream().noneMatch(Plan::usesClock));
+    }
+
+    private static List<Hit> fetchBest(Run run, List<Hit> found) throws IOException {
+        int best = Math.min(NodeQuery.LIKELY_HITS, found.size());
+        List<Hit> hits = new ArrayList<>(run.fetch(found.subList(0, best), 0));
+        hits.addAll(found.subList(best, found.size()));
+        return hits;
     }
 
     /** Renders hits that an earlier search found in these same readers. */

@@ -15,12 +15,17 @@ import java.util.List;
 public record NodeQuery(Task task, List<ShardRef> shards, Share share, int countLimit, boolean patient) {
     public static final Transport.Action ACTION = new Transport.Action("search/query", Transport.Lane.SEARCH);
 
+    /** Of a page of ten from twelve nodes, none has more than this in nine searches out of ten. */
+    public static final int LIKELY_HITS = 3;
+
     /** How much of the search this call is, which decides what to fetch. */
     public enum Share {
         /** All of it: fetch the page, and cut aggregations to their final size. */
         WHOLE,
         /** A part, and fetching all its best hits is cheaper than a second round. */
         FETCH_ALL,
+        /** A part, of which few hits will make the page: fetch its best {@link #LIKELY_HITS}, and keep the views open too. */
+        FETCH_BEST,
         /** A part: fetch nothing, and keep the views open for a {@link NodeFetch}. */
         FETCH_LATER
     }

@@ -137,7 +137,7 @@ public final class LocalSearcher implements ShardSearcher {
         if (taken.isEmpty())
             return CompletableFuture.completedFuture(new NodeAnswer(List.of(), refusals, Findings.NONE));
         Share share = query.share() == Share.WHOLE && !refusals.isEmpty() ? Share.FETCH_ALL : query.share();
-        if (task.lease() != null || share == Share.FETCH_LATER)
+        if (task.lease() != null || share == Share.FETCH_BEST || share == Share.FETCH_LATER)
             taken.forEach(shard -> held.hold(task.lease(), shard.ref().id(), shard.view()));
         return Cancellable.map(find(task, taken, share, query.countLimit()), findings -> {
             // Read before the ages, so that a pause between the two can only make a proof look older.
