@@ -39,6 +39,10 @@ Three nodes with 1 GB heaps on 12 shared cores, the standard store, empty indice
 
 Storing waiting changes together explains the first row, and the small catalog the others. They were not measured apart. The catalog is still rewritten whole, at about 80 bytes an index.
 
+## Mappings in the heap
+
+A node keeps each mapping as text, and compiles it only when it writes to or searches the index. A compiled field still takes about 800 bytes, and with 700 indices of 900 fields, writing to each in turn ended a node with a 512 MB heap. A cache with a fixed share would recompile for most writes just past that share, with heap to spare, so compiled mappings are softly held. That cured the writes. One search of all 700 then ended the node, since it holds them all at once, and so did `GET /_mapping`, as trees. The first is now refused by its number of fields, and the second copies the text. Several searches at once, each of other wide indices, are still not counted together.
+
 ## A refused write changes nothing
 
 A field must be in the catalog before its document is acknowledged, since shards have to agree on its type, and it cannot be taken back. Reserving fields invisibly and confirming them later would double the catalog's writes. So the rule is that a write is judged fully before its fields are stored, and never gets a 4xx afterwards. The members found:

@@ -45,4 +45,10 @@ A snapshot's time follows the shards that each writer has and the bytes still in
 
 ## What the checks find
 
-`SnapshotSimulationTest` runs the real catalog, primaries and Lucene under faults, with random snapshots, restores, restores of restored indices, and deletions. It found no fault in the product. Its one failure was its own: it read a node that no longer had a copy.
+`SnapshotSimulationTest` runs the real catalog, primaries and Lucene under faults, with random snapshots, restores, restores of restored indices, and deletions. It found no fault in the product. Its one failure was its own: it read a node that no longer had a copy. It does find planted ones:
+
+| Planted | Of 24 schedules, failed |
+|---|---|
+| Cleanup goes on while a snapshot is under way | 13 |
+| Cleanup ignores what is borrowed | 21 |
+| All shards see one sender id | 13 |

@@ -34,7 +34,12 @@ public final class Definition {
         }
     }
 
-    private record Content(ObjectNode settings, String mappings) {}
+    private record Content(ObjectNode settings, String mappings, int objects) {
+        Content(ObjectNode settings, String mappings) {
+            this(settings, mappings, (int)
+                    mappings.chars().filter(character -> character == '{').count());
+        }
+    }
 
     private Definition(Id id, @Nullable Content content) {
         this.id = id;
@@ -57,6 +62,16 @@ public final class Definition {
     /** Parses it anew for each call. */
     public ObjectNode mappings() {
         return parse(content().mappings());
+    }
+
+    /** The mapping as JSON, for an answer that need not build a tree of it. */
+    public String mappingsText() {
+        return content().mappings();
+    }
+
+    /** About how many fields it has, or more. It parses nothing. */
+    public int width() {
+        return content().objects();
     }
 
     boolean isUploaded() {

@@ -1,13 +1,16 @@
 package io.sluice.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class SchemasTest {
@@ -15,7 +18,7 @@ final class SchemasTest {
             new IndexMetadata("items", "u", 0, 1, 0, 1000, Json.object(), Json.object(), 1, Json.object());
     private final IndexMetadata second = with("title");
     private Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of()).with(second);
-    private final Schemas schemas = new Schemas(() -> catalog);
+    private final Schemas schemas = new Schemas(() -> catalog, 3 * 800 * 30);
 
     @Test
     void eachVersionGetsItsOwnSchema() {
@@ -31,6 +34,16 @@ final class SchemasTest {
         assertThat(schemas.of(with("colour")).field("colour")).isNotNull();
         catalog = catalog.with(second);
         assertThat(schemas.of(second).field("colour")).isNull();
+    }
+
+    @Test
+    void aRequestForMoreFieldsThanTheHeapHoldsIsRefused() {
+        List<String> uuids =
+                IntStream.range(0, 11).mapToObj(number -> "u" + number).toList();
+        for (String uuid : uuids) catalog = catalog.with(second.copy(uuid, uuid, 0));
+        schemas.requireRoom(uuids.subList(0, 10), uuid -> uuid);
+        schemas.requireRoom(Collections.nCopies(400, "u0"), uuid -> uuid);
+        assertThatThrownBy(() -> schemas.requireRoom(uuids, uuid -> uuid)).hasMessageContaining("11 indices");
     }
 
     private IndexMetadata with(String field) {

@@ -33,15 +33,15 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
     @Nullable
     SourceFilter sourceFilter;
 
-    @Nullable
-    Schema schema;
-
     WriteRouter.@Nullable Item item;
 
     @Nullable
     Outcome outcome;
 
     abstract Operation operation(String checkedId, @Nullable String checkedRouting);
+
+    /** A request keeps it only if its answer needs it, since one bulk may go to hundreds of wide indices. */
+    void onSchema(Schema schema) {}
 
     /** The error to report, if the outcome is one. */
     abstract @Nullable SluiceException error();
@@ -53,7 +53,8 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
 
     WriteRouter.Item resolve(IndexTarget target, Schemas schemas) {
         index = target.index().name();
-        schema = schemas.of(target.index());
+        Schema schema = schemas.of(target.index());
+        onSchema(schema);
         String key = target.documentRouting(routing == null || routing.isEmpty() ? null : routing);
         if (key != null) {
             Checks.wellFormed("routing", key);

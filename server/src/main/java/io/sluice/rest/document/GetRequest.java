@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class GetRequest extends DocumentRequest {
     private final boolean realtime;
     private @Nullable List<String> storedFields;
+    private @Nullable Schema schema;
     private @Nullable Long version;
 
     GetRequest(RestRequest request) {
@@ -61,6 +62,11 @@ final class GetRequest extends DocumentRequest {
     private static String text(String name, JsonNode value) {
         if (!value.isValueNode()) throw SluiceException.parsing("[" + name + "] must be a string or a number");
         return value.asText();
+    }
+
+    @Override
+    void onSchema(Schema found) {
+        if (storedFields != null) schema = found;
     }
 
     @Override

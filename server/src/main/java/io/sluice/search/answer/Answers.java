@@ -46,6 +46,7 @@ public final class Answers {
 
     private List<Schema> schemasOf(Gathered gathered) {
         if (gathered.aggregations().isEmpty()) return List.of();
+        schemas.requireRoom(gathered.sources(), source -> source.shard().index().uuid());
         Catalog known = catalog.current();
         return gathered.sources().stream()
                 .map(source -> source.shard().index())

@@ -126,6 +126,7 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     private CompletableFuture<NodeAnswer> answer(NodeQuery query, List<Taken> taken, long arrivedNanos) {
+        schemas.requireRoom(query.shards(), shard -> shard.index().uuid());
         Task task = query.task();
         List<Refusal> refusals = new ArrayList<>();
         for (ShardRef shard : query.shards()) {

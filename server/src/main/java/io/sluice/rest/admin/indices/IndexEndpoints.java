@@ -2,6 +2,7 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -128,13 +129,13 @@ public final class IndexEndpoints {
         return describeEach(IndexExpression.of(request), index -> {
             ObjectNode json = Json.object();
             json.set("aliases", index.aliases());
-            json.set("mappings", index.mappings());
+            json.setAll(mappings(index, request));
             return json.setAll(settings(index, request));
         });
     }
 
     private CompletableFuture<RestResponse> getMapping(RestRequest request) {
-        return describeEach(IndexExpression.of(request), index -> Json.object().set("mappings", index.mappings()));
+        return describeEach(IndexExpression.of(request), index -> mappings(index, request));
     }
 
     private CompletableFuture<RestResponse> getSettings(RestRequest request) {
@@ -148,6 +149,13 @@ public final class IndexEndpoints {
             indices.forEach(index -> answer.set(index.name(), description.apply(index)));
             return RestResponse.ok(answer);
         });
+    }
+
+    /** As a tree, those of a few hundred wide indices would fill a small heap. */
+    private static ObjectNode mappings(IndexMetadata index, RestRequest request) {
+        String text = index.definition().mappingsText();
+        request.memory().add(2L * text.length());
+        return Json.object().putRawValue("mappings", new RawValue(text));
     }
 
     private static ObjectNode settings(IndexMetadata index, RestRequest request) {
