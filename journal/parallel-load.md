@@ -1,0 +1,65 @@
+# Loading one shard on every core
+
+## The problem
+
+A shard applied one document at a time. Release 0.1.0 loaded 3,300 listings/s on 2.5 of 12 cores, and uploaded 4.5 times the index, since
+tiers of eight rewrite a load three or four times. Replay had the same limit, and so decided how short the log must be.
+
+## The roofline
+
+A listing costs about 450 µs of CPU in all, one merge included, so 12 cores allow 26,000 a second.
+
+Bytes are harder. With sources packed, a listing takes 1,680 bytes in a merged segment, and 826 in the compressed log. Each must be uploaded in the log and
+in a flush, and flushes of a second are far too many to search, so once more in a merge. That is 0.49 + 1 + 1 = 2.49 times the index if a small segment
+were as compact as a large one, which it is not. The target of 2.5 was set for an index of 2,720 bytes a listing.
+
+## Threads
+
+| Option | Verdict |
+|---|---|
+| Several batches at once, with a lock for each id | Sequence numbers are stored in the documents, the log must have them in order, and a capture must fall between batches. All three would need new machinery |
+| **One batch at a time, on several threads** | Deciding is parallel for the first write of each id. Lucene then gets runs of those in parallel, with the sequence numbers that they will have. The old loop follows in order, and only takes notes |
+
+Lucene can still refuse a document, which would leave a gap in the numbers. The documents after it are then indexed again with the right ones, under the
+same lock, so no capture sees the first try. `ParallelLoadTest` demands the outcomes, checkpoints and replay of a shard with one thread.
+
+Each thread fills a segment of its own, and tiny segments are three times their size. So a shard gets a second thread only after 8 MB in five seconds,
+and one more for each further 8 MB. The standard traffic never gets there.
+
+**Flushing.** Lucene flushes the threads' buffers one after another. `flushNextBuffer` from other threads does it side by side, but its source shows
+a trap: if no buffer is queued it takes the largest *new* one, and a capture under way would then include documents from after its cut. So the buffers are flushed
+before the capture starts, while writes wait. Every core is busy flushing then anyway.
+
+**Replay** deals the writes to threads by id, which keeps each item's order and needs no runs.
+
+## Merging
+
+| Option | Verdict |
+|---|---|
+| Merge a refresh's segments before uploading them | Not built. One thread would have to merge as fast as twelve index |
+| Merge twice on the disk and upload once | Lucene cannot merge a segment again that a reader has not been given |
+| Publish seldom, in large segments that are never merged | The log's limit makes them 50 MB at most: 130 segments for 4M listings |
+| **Leave small segments until 480 MB or 250 have piled up, and merge those at once** | A load is merged once. Up to 24 such segments are then left alone, or the tiers would merge them all again as the load ends |
+
+The price is 300 to 550 segments during a load, which every search of that shard and every new id's lookup visits.
+
+## Measured
+
+`bench/load`, with the node on 12 cores of a machine that had 50 to 100 runnable threads on 24. Rates there are a floor; CPU and bytes are reliable.
+
+| | Listings | A second | Cores | CPU each, µs | Log | Flushes and merges | Uploaded over the index |
+|---|---|---|---|---|---|---|---|
+| One thread, tiers; log already compressed | 300,000 | 4,388 | 2.6 | 601 | 826 B | 4,936 B | 3.39 |
+| Every core, one pass | 600,000 | 12,180 | 5.2 | 470 | 826 B | 3,909 B | 2.82 |
+| The same, on a busier machine | 800,000 | 8,298 | 3.7 | 476 | 823 B | 4,042 B | 2.89 |
+| That, with half the threads | 800,000 | 6,829 | 2.9 | 444 | 823 B | 3,910 B | 2.81 |
+
+The threads give the rate, and the merge policy the bytes and the CPU; we did not run either without the other. The tiers' bytes grow with the load, and the
+first row is a small one. We expected half the threads, with segments twice as large, to save far more than 3% of the bytes. They do not, so we kept all.
+
+An upload is now about 4,750 bytes a listing where the release's was 12,200. That is 1.75 times the release's index, and 2.8 times today's.
+
+| 96 MB of log for one shard, two alternating runs | Replay, s | From the kill until writes resume, s |
+|---|---|---|
+| One thread | 11.1, 12.2 | 15.4, 16.4 |
+| Every core | 4.5, 4.4 | 6.8, 7.8 |
