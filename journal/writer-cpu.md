@@ -52,7 +52,7 @@ Nothing stood out any more, and allocation was as flat: 1.9 GB/s, with no site o
 
 ## Not tried
 
-Three quarters of updates change a price or a stock count, and each indexes the whole listing again. Postings are 37% of the profile above, so avoiding that is the one large gain left. We weighed three ways and built none.
+Three quarters of updates change a price or a stock count, and each indexes the whole listing again. Postings are 37% of the profile above, so avoiding that is the one large gain left. We weighed three ways, and later built [the second](amendments.md).
 
 | Way | Against it |
 |---|---|
