@@ -53,6 +53,7 @@ import io.sluice.warmup.WarmUp;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -72,7 +73,7 @@ final class Node {
     private static final long HAND_OVER_SECONDS = 30;
 
     private final Fibers fibers = new ThreadFibers();
-    private final Vertx vertx = Vertxes.start();
+    private final Vertx vertx = Vertxes.start(new VertxOptions().setEventLoopPoolSize(RestServer.EVENT_LOOPS));
     private final PrometheusMeterRegistry meters = Metrics.newRegistry();
     private final MemoryBudget memory =
             new MemoryBudget(HeapShares.ofThisProcess().requests());

@@ -44,6 +44,13 @@ import org.slf4j.LoggerFactory;
 public final class RestServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RestServer.class);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    /**
+     * The network threads that a node should have. On two cores, more than one only take turns with the searches, and wake each other
+     * to pass messages on.
+     */
+    public static final int EVENT_LOOPS = Math.max(1, CORES - 1);
+
     private static final AtomicInteger SERVERS = new AtomicInteger();
     /** Until its headers are complete a request counts nowhere, and they can take 32 KB. */
     private static final long MAX_CONNECTIONS = HeapShares.ofThisProcess().heapBytes() / (128 << 10);
@@ -145,7 +152,7 @@ public final class RestServer implements AutoCloseable {
         // Each instance gets an event loop, and Vert.x deals the port's connections out among them.
         Supplier<Deployable> listener = () -> context -> server.listen(context, http, address);
         try {
-            vertx.deployVerticle(listener, new DeploymentOptions().setInstances(Math.min(CORES, 16)))
+            vertx.deployVerticle(listener, new DeploymentOptions().setInstances(Math.min(EVENT_LOOPS, 16)))
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
