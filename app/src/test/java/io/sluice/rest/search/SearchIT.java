@@ -256,6 +256,10 @@ class SearchIT {
                     post("node-1", "/outage/_search?max_staleness=5m", "").ok();
             assertThat(old.at("/hits/total/value").asInt()).isEqualTo(ITEMS);
             assertThat(old.path("staleness_millis").asLong()).isGreaterThan(10_000);
+            TestCluster.Response change =
+                    CLUSTER.call("PUT", "/outage/_settings?cluster_manager_timeout=200ms", "{\"max_terms_count\": 9}");
+            assertThat(change.status()).isEqualTo(503);
+            assertThat(change.body()).contains("blob store").doesNotContain("java.");
         } finally {
             CLUSTER.resume("store");
         }

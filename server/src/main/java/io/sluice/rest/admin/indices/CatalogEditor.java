@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 
 /** Stores an operator's change to the catalog, and sees to it that indices which the change removes stop taking writes. */
@@ -83,7 +84,10 @@ public final class CatalogEditor {
                     throw new SluiceException(
                             503,
                             "process_cluster_event_timeout_exception",
-                            "the change was not confirmed by the blob store, and may or may not take effect: " + cause);
+                            "the change was not confirmed by the blob store, and may or may not take effect: "
+                                    + (cause instanceof TimeoutException
+                                            ? "it gave no answer in " + timeout.toMillis() + " ms"
+                                            : cause.getMessage()));
                 });
     }
 
