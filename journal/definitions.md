@@ -37,7 +37,7 @@ Three nodes with 1 GB heaps on 12 shared cores, the standard store, empty indice
 | Bytes to and from the store | 3,172 and 3,224 MB | 21 and 10 MB |
 | Another index's writes meanwhile: p99, worst | 2.26 s, 2.86 s | 0.18 s, 0.32 s |
 
-Storing waiting changes together explains the first row, and the small catalog the others. They were not measured apart. The catalog is still rewritten whole, at about 80 bytes an index.
+Storing waiting changes together explains the first row, and the small catalog the others. They were not measured apart. The catalog is still rewritten whole, at about 60 bytes an index.
 
 ## Mappings in the heap
 
@@ -55,6 +55,7 @@ A field must be in the catalog before its document is acknowledged, since shards
 | An earlier item of the bulk made it a conflict, or left its `upsert` unused | The batch is rehearsed in order |
 | Another request made it a conflict between its two turns | Its ids are reserved meanwhile |
 | A failover came between them, and the next primary found a conflict | The router turns that into a 503, if an attempt went unanswered and the document had new fields |
+| `_cluster/reroute` refused a move after starting others | They are one order, which is undone as a whole |
 | It was a missing index's first write | It is tried against an empty mapping first |
 
 I had judged the failover case too rare to matter. The simulator met it in 6 of its first 60 schedules.
@@ -69,4 +70,4 @@ Heads and seals stay for ever, and each new controller read every head to learn 
 
 ## Upgrades
 
-A rolling upgrade from 0.1.0 would need this release to write version 1 until the last old node had gone, and so to keep every old writer alive. We chose to stop all nodes once. Every envelope is version 2, changed or not, so an old node that is still running can act on nothing that a new one wrote.
+A rolling upgrade from 0.1.0 would need this release to write version 1 until the last old node had gone, and so to keep every old writer alive. We chose to stop all nodes once. Every envelope is version 2, changed or not, so an old node that is still running can act on nothing that a new one wrote. Tried with the released program: a new node beside two old ones changed nothing; after both were killed with 6,000 unpublished updates and deletes, every document read the same; and an old node that was paused through the upgrade acknowledged no write and left a bucket that `verify` passed.

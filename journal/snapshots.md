@@ -37,15 +37,16 @@ Nodes with 1 GB heaps on 12 shared cores of a busy machine, with the standard st
 |---|---|
 | Five snapshots of 2 shards of 100,000 listings (430 MB), under 300 updates a second | 0.35 to 0.47 s each. Acknowledgment p99 215 ms and freshness p99 1.14 s over those 30 s |
 | Restoring it, until all four copies serve | 2.0 s |
+| Nine snapshots of one shard during a load at full speed, as it grew from 9,000 to 472,000 listings | 0.8 to 3.8 s, with no trend. Idle at 500,000 (880 MB), 0.33 s |
 | Three snapshots of 400 nearly empty shards on 4 nodes | 2.8 to 3.5 s, and about 410 requests each |
 | Restoring those | 4.4 s and about 2,000 requests until the index exists, and 3.2 s more until it is green |
 | Copying to MinIO a second snapshot, taken 12 s earlier | 2.3 MB of 432 |
 
-A snapshot's time follows the shards that each writer has and the bytes still in packs, not the index's size. It has not been timed on a large shard.
+A snapshot's time follows the shards that each writer has and the bytes still in packs, not the index's size. It has not been timed on a shard of over 1 GB.
 
 ## What the checks find
 
-`SnapshotSimulationTest` runs the real catalog, primaries and Lucene under faults, with random snapshots, restores, restores of restored indices, and deletions. It found no fault in the product. Its one failure was its own: it read a node that no longer had a copy. It does find planted ones:
+`SnapshotSimulationTest` runs the real catalog, primaries and Lucene under faults, with random snapshots, restores, restores of restored indices, and deletions. In 400 schedules it found no fault in the product. Its one failure was its own: it read a node that no longer had a copy. It does find planted ones:
 
 | Planted | Of 24 schedules, failed |
 |---|---|
