@@ -54,7 +54,7 @@ The sizes inside are estimates from the classes' layouts, not measurements.
 `MemoryIT` sends the two requests above and four more kinds. Beside it, two nodes with 1 GB heaps and pools for 16 cores took 25 crowds of 6 to 200 clients,
 with documents of 16 MB, bulks of 100 MB or 100,000 items, and bodies that unpack to 100 MB. No node ended.
 
-In four of those crowds every request got a 429. Each needed a third of the budget or more, and the others' bodies held the rest. Such a request
+In three or four of those crowds, in each of two runs, every request got a 429. Each needed a third of the budget or more, and the others' bodies held the rest. Such a request
 succeeds once the crowd backs off, but nothing here takes turns.
 
 Not counted: the buffers of downloads, which the streams of each priority bound; a stored document between being read and being claimed, which is at

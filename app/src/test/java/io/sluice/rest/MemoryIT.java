@@ -146,6 +146,27 @@ final class MemoryIT {
     }
 
     @Test
+    void aLargeDocumentIsTakenIfItFitsAnIdleNodeAndRefusedForGoodIfNot() {
+        String manyFields = IntStream.range(0, 1_400_000)
+                .mapToObj(i -> "\"" + Integer.toString(i, 36) + "_\":1")
+                .collect(Collectors.joining(",", "{", "}"));
+        for (String node : CLUSTER.nodeNames()) {
+            CLUSTER.callOn(node, "PUT", "/written/_doc/blob", document(0, 16_000_000))
+                    .ok();
+            assertThat(CLUSTER.callOn(node, "PUT", "/written/_doc/fields", manyFields)
+                            .status())
+                    .isIn(200, 201, 413);
+            assertThat(CLUSTER.callOn(
+                                    node,
+                                    "PUT",
+                                    "/written/_doc/words",
+                                    "{\"filler\":\"" + "a ".repeat(8_000_000) + "\"}")
+                            .status())
+                    .isIn(200, 201, 413);
+        }
+    }
+
+    @Test
     void aRefusedWriteWasNotApplied() {
         String body = bulk(4_000, id -> document(id, 2_000));
         long[] versions = new long[4_000];

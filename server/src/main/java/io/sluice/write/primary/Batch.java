@@ -205,7 +205,8 @@ final class Batch {
     private Decision decide(Operation operation, @Nullable Held current) {
         long bytes = WriteMemory.of(
                 operation, current == null ? null : current.document().source());
-        if (!memory.tryAdd(bytes)) return new Decision.Answer(new Outcome.Failed(memory.refusalOf(bytes)));
+        if (!memory.tryAdd(bytes))
+            return new Decision.Answer(new Outcome.Failed(WriteMemory.refusal(operation, bytes, memory)));
         try {
             return decider.decide(operation, current);
         } catch (RuntimeException e) {
