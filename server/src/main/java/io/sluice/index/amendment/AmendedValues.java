@@ -5,8 +5,10 @@ import static io.sluice.index.amendment.Column.PAGE_SHIFT;
 
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +30,28 @@ public final class AmendedValues {
     private volatile @Nullable OrderedValues ordered;
 
     AmendedValues(int maxDoc, long[][] columns, AtomicReference<OrderedValues> lastOrder) {
+        this(maxDoc, columns, Arrays.stream(columns).mapToInt(Column::size).sum(), lastOrder);
+    }
+
+    private AmendedValues(int maxDoc, long[][] columns, int count, AtomicReference<OrderedValues> lastOrder) {
         this.maxDoc = maxDoc;
         this.columns = columns;
         this.lastOrder = lastOrder;
-        this.count = Arrays.stream(columns).mapToInt(Column::size).sum();
+        this.count = count;
     }
 
     static AmendedValues none(int maxDoc) {
         return new AmendedValues(maxDoc, new long[0][], new AtomicReference<>());
+    }
+
+    AmendedValues with(BitSet changedPages, IntFunction<long[]> columnOfPage) {
+        long[][] next = columns.clone();
+        int nextCount = count;
+        for (int page = changedPages.nextSetBit(0); page >= 0; page = changedPages.nextSetBit(page + 1)) {
+            next[page] = columnOfPage.apply(page);
+            nextCount += Column.size(next[page]) - Column.size(columns[page]);
+        }
+        return new AmendedValues(maxDoc, next, nextCount, lastOrder);
     }
 
     public int count() {

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
@@ -187,9 +188,11 @@ public final class Amendments {
         long[] nextSeqNos = Arrays.copyOf(pageSeqNos, next.length);
         Arrays.fill(nextSeqNos, pages.length, next.length, -1);
         long bytes = heapBytes;
+        BitSet changed = new BitSet();
         for (int from = 0, to = 0; from < rows.size(); from = to) {
             int page = rows.get(from).doc() >>> PAGE_SHIFT;
             while (to < rows.size() && rows.get(to).doc() >>> PAGE_SHIFT == page) to++;
+            changed.set(page);
             Page old = next[page];
             next[page] = old.with(rows.subList(from, to));
             nextCount += next[page].size() - old.size();
@@ -197,7 +200,11 @@ public final class Amendments {
             for (int i = from; i < to; i++)
                 nextSeqNos[page] = Math.max(nextSeqNos[page], rows.get(i).seqNo());
         }
-        return new Amendments(segment, next, nextSeqNos, fieldsWith(rows), nextCount, bytes);
+        Amendments later = new Amendments(segment, next, nextSeqNos, fieldsWith(rows), nextCount, bytes);
+        // Or the first search after each refresh would visit every page, for the few that differ.
+        if (changed.cardinality() <= next.length / 2)
+            values.forEach((field, known) -> later.values.put(field, known.with(changed, later.columnsOf(field))));
+        return later;
     }
 
     private BitSet fieldsWith(List<Row> rows) {
@@ -218,12 +225,15 @@ public final class Amendments {
         return known != null ? known : values.computeIfAbsent(field, this::gather);
     }
 
-    private AmendedValues gather(String field) {
+    private IntFunction<long[]> columnsOf(String field) {
+        if (field.equals(MetadataFields.SEQ_NO)) return page -> pages[page].seqNos;
         int number = segment.fields.fieldInfo(field).number;
-        boolean seqNos = field.equals(MetadataFields.SEQ_NO);
+        return page -> pages[page].column(number);
+    }
+
+    private AmendedValues gather(String field) {
         long[][] columns = new long[pages.length][];
-        for (int page = 0; page < pages.length; page++)
-            columns[page] = seqNos ? pages[page].seqNos : pages[page].column(number);
+        Arrays.setAll(columns, columnsOf(field));
         return new AmendedValues(
                 segment.maxDoc, columns, segment.orders.computeIfAbsent(field, _ -> new AtomicReference<>()));
     }

@@ -13,7 +13,7 @@ import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes through one segment's values in a sort's order: first those amended since it was written, then its points. Their
+ * Goes through one segment's values in a sort's order: first its points, then those amended since it was written. Their
  * documents are checked a batch at a time, since Lucene's filters only move forward.
  */
 final class ValueWalk implements IntersectVisitor {
@@ -65,9 +65,9 @@ final class ValueWalk implements IntersectVisitor {
     /** Returns false if it was given up. */
     boolean run() throws IOException {
         if (points == null) return true;
-        if (amended.count() > 0) walk(amended.ordered());
         if (amended.count() < points.size()) walk(points.getPointTree());
         check();
+        if (amended.count() > 0) walk(amended.ordered());
         return affordable;
     }
 

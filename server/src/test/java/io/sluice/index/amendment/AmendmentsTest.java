@@ -71,6 +71,7 @@ class AmendmentsTest {
                         doc,
                         new Amendment(2, ++seqNo, 1, List.of(new Amendment.Edit("price", price, price + ".0", true))));
             }
+            if (random.nextBoolean()) moments.getLast().amendments.values("price");
             moments.add(new Moment(moments.getLast().amendments.then(changes), prices));
         }
         return moments;
