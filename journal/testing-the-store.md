@@ -5,17 +5,24 @@
 On MinIO with two pools, 91 of 681 acknowledged writes were lost. Its source shows why: a PUT to a new key picks a pool at random, weighted by
 free space, and takes the key's lock only in that pool. The old start check sent its conditional writes one after another, so it passed.
 
-Two racers that are merely sent together both won for only 12 to 45 of 100 keys, though equal pools allow 50, so presumably many did not overlap. MinIO takes the
-lock before it reads the body, so a racer now holds back its last byte until all have lined up. Every request is then a sample of the pool, and *k*
-racers on one key all pick the same with probability *p*^*k* + (1 − *p*)^*k*. Many racers on a few keys therefore beat pairs on many keys: eight
-requests miss two equal pools once in 128 times as one race, and once in 16 as four pairs.
+Two racers that are merely sent together both won for 12 to 45 of 100 keys, though equal pools allow 50. Our first guess was that the rest did not
+overlap. MinIO takes its lock before it reads the body, so each racer held back the last byte of 20 KB until all had lined up, and we worked out that eight
+would miss once in 128 times. The test on real pools passed three times, and then a node started on two pools. Only then did we count:
+
+| Races that had two winners, on a busy machine | 2 racers | 4 | 8 | Cold starts refused |
+|---|---|---|---|---|
+| The last byte is held | 10 of 60 | | 10 of 60 | 1 of 16, with four races |
+| **The whole request is held**, connected and signed | 14 of 60 | 34 of 60 | 139 of 180 | 16 of 16; 60 of 60 with six races |
+
+Before it picks a pool, MinIO looks for the key in every pool under a read lock. A racer that comes after another has the write lock waits there, and then
+finds the key. So a slow body closes the window that it was meant to open, and what counts is that the headers arrive together.
 
 | Who races while the cluster runs | Against it |
 |---|---|
-| Every node, each minute | Ten requests a minute each. Twelve idle nodes have 36 a minute to spare in all |
+| Every node, each minute | A dozen requests a minute each. Twelve idle nodes have 36 a minute to spare in all |
 | The controller alone | No test while the coordinator is down and no controller lives, though writes go on |
 | A node before its first write in a while | About a round trip more in every failover |
-| **The controller, and each node that has written in the last minute** | Chosen. An idle cluster pays ten requests a minute, whatever its size |
+| **The controller, and each node that has written in the last minute** | Chosen. An idle cluster pays a dozen requests a minute, whatever its size |
 
 The verdict goes to the other nodes by a call, and not through the bucket, whose conditions are what has just failed. A mark in the catalog would
 also need a command to clear it. A restart tests again, and so clears it. A condemned node stays up, since its searches are still right.
@@ -41,6 +48,8 @@ with that, both found by `PartialStoreIT`:
 - When a fault on all nodes ended, the peer's trial succeeded before the writer's next retry, and the writer was deposed just as it recovered. Now it
   must also fail once more afterwards.
 - A writer that could not write never met its seal, and went on retrying its log 90 s after the failover. It now reads its head while it is stuck.
+
+A 503 SlowDown or 429 ends a request's run of failures, so a node that got nothing else was never blamed. Six seconds of nothing else now count as failing.
 
 For cleanup we first meant to give up on a refused request. Health would then have had to remember a failure that nothing was retrying, and to forget
 it by a timer. Instead each step retries for ever on a fiber of its own, and the round goes on without it.

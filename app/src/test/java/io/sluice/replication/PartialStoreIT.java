@@ -35,6 +35,7 @@ final class PartialStoreIT {
         Shop shop = new Shop(cluster, 2);
         for (String fault : List.of(
                 "\"errorRate\": 1, \"errorStatus\": 403",
+                "\"errorRate\": 1, \"errorStatus\": 429, \"errorCode\": \"TooManyRequests\"",
                 "\"keyPattern\": \"/packs/\", \"errorRate\": 1",
                 "\"keyPattern\": \"/log/\", \"outage\": \"blackhole\"")) {
             String unfit = shop.primary();

@@ -65,7 +65,7 @@ record Sender(
                     failure = e;
                 }
                 if (failure.kind() == BlobException.Kind.THROTTLED) {
-                    trouble.clear();
+                    trouble.onThrottled(String.valueOf(failure.getMessage()), fibers.millis());
                     pause(budget.retryTurnMillis());
                     continue;
                 }

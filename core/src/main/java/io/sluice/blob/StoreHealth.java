@@ -42,7 +42,8 @@ public final class StoreHealth {
     public long failingMillis() {
         long now = clock.millis();
         return troubles.stream()
-                .filter(trouble -> trouble.isUrgent() && (!trouble.errand().stores() || trouble.isOnlyHere()))
+                .filter(trouble -> trouble.isUrgent()
+                        && (trouble.errand().stores() ? trouble.isOnlyHere() : !trouble.isThrottled()))
                 .mapToLong(trouble -> now - trouble.sinceMillis())
                 .reduce(unansweredSince < 0 ? 0 : now - unansweredSince, Math::max);
     }

@@ -2,11 +2,15 @@ package io.sluice.blob;
 
 /** An errand's run of failed tries, which ends when the errand does. For fibers only. */
 public final class Trouble implements AutoCloseable {
+    /** A busy store lets a request through well within this. */
+    private static final long STARVED_MILLIS = 6_000;
+
     private final StoreHealth health;
     private final Errand errand;
     private final Priority priority;
     private long sinceMillis;
     private int failures;
+    private long throttledSinceMillis = -1;
     private String cause = "";
     private int blamedFromFailure = Integer.MAX_VALUE;
 
@@ -33,6 +37,24 @@ public final class Trouble implements AutoCloseable {
     }
 
     void onFailure(String why, long nowMillis) {
+        throttledSinceMillis = -1;
+        count(why, nowMillis);
+    }
+
+    /** A 503 SlowDown ends the run, since the store is busy and not broken, unless the errand gets nothing else for long. */
+    void onThrottled(String why, long nowMillis) {
+        if (throttledSinceMillis < 0) {
+            throttledSinceMillis = nowMillis;
+            clear();
+        }
+        if (nowMillis - throttledSinceMillis >= STARVED_MILLIS) count(why, nowMillis);
+    }
+
+    boolean isThrottled() {
+        return throttledSinceMillis >= 0;
+    }
+
+    private void count(String why, long nowMillis) {
         cause = why;
         if (failures++ > 0) return;
         sinceMillis = nowMillis;
@@ -55,8 +77,7 @@ public final class Trouble implements AutoCloseable {
         return cause;
     }
 
-    /** A 503 SlowDown ends the run too: the store is busy, not broken. */
-    void clear() {
+    private void clear() {
         if (failures > 0) health.remove(this);
         failures = 0;
         blamedFromFailure = Integer.MAX_VALUE;

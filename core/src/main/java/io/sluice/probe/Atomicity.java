@@ -13,16 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param rivals how many creations had the chance to be a second winner
  */
 record Atomicity(@Nullable String flaw, int rivals) {
-    private static final int REPLACERS = 3;
-
-    static Atomicity test(Fibers fibers, Requests requests, String key, int creators) {
+    static Atomicity test(Fibers fibers, Requests requests, String key, int creators, int replacers) {
         Moment start = Moment.now(fibers);
         Race created = Race.run(fibers, requests, key, Condition.ABSENT, creators);
         if (created.winners().isEmpty()) return new Atomicity(null, 0);
         String flaw = flawIn(created, "If-None-Match");
-        if (flaw == null) {
+        if (flaw == null && replacers > 0) {
             Condition unchanged = new Condition.Matches(created.winners().getFirst());
-            flaw = flawIn(Race.run(fibers, requests, key, unchanged, REPLACERS), "If-Match");
+            flaw = flawIn(Race.run(fibers, requests, key, unchanged, replacers), "If-Match");
         }
         // After a long pause, a sweep may have deleted the key between two honest winners.
         return start.ageMillis() > ProbeKeys.KEPT_MILLIS / 2

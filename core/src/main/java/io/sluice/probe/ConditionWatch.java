@@ -27,8 +27,10 @@ public final class ConditionWatch {
     private static final long LONGEST_PERIOD_MILLIS = 60_000;
     private static final long SHORTEST_PERIOD_MILLIS = 10_000;
     private static final long TELL_AGAIN_MILLIS = 1_000;
-    /** With the rest of a test this makes ten requests, and two equal pools pass once in 32 times. */
-    private static final int RACERS = 6;
+    /** With the rest of a test this makes a dozen requests, which twelve idle nodes can spare each minute. */
+    private static final int RACERS = 8;
+
+    private static final int REPLACERS = 3;
 
     private final Fibers fibers;
     private final Bucket bucket;
@@ -62,7 +64,7 @@ public final class ConditionWatch {
             if (!isController && health.conditionalWrites() == writesSeen) continue;
             writesSeen = health.conditionalWrites();
             String key = Keys.newProbe(fibers.random());
-            String flaw = Atomicity.test(fibers, bucket.requests(Priority.URGENT, () -> true), key, RACERS)
+            String flaw = Atomicity.test(fibers, bucket.requests(Priority.URGENT, () -> true), key, RACERS, REPLACERS)
                     .flaw();
             keys.discard(key);
             if (flaw == null) continue;

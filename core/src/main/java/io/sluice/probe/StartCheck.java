@@ -27,8 +27,9 @@ import java.util.function.Function;
 /** Tries every kind of request that Sluice relies on, both where it must succeed and where it must fail. */
 public final class StartCheck {
     private static final int RACERS = 8;
-    /** In each of two series. Two equal pools then pass less than once in a million starts. */
-    private static final int RIVALS = 2 * (RACERS - 1);
+    private static final int REPLACERS = 4;
+    /** In each of two series. A race of eight finds two equal pools of MinIO about four times in five. */
+    private static final int RIVALS = 3 * (RACERS - 1);
 
     private static final long RETRY_MILLIS = 250;
 
@@ -47,13 +48,9 @@ public final class StartCheck {
         StartCheck check = new StartCheck(fibers, bucket);
         try {
             check.sideBySide(List.of(
-                    check::conditions,
-                    check::checksums,
-                    check::uploads,
-                    check::refusedUploads,
-                    check::listings,
-                    check::races,
-                    check::races));
+                    check::conditions, check::checksums, check::uploads, check::refusedUploads, check::listings));
+            // Only now, since cold code would spread the racers out.
+            check.sideBySide(List.of(check::races, check::races));
             check.requests.delete(check.keys);
         } catch (BlobException e) {
             throw unfit("the blob store refuses this node: " + e.getMessage());
@@ -108,7 +105,7 @@ public final class StartCheck {
 
     private void races() {
         for (int rivals = 0; rivals < RIVALS; ) {
-            Atomicity found = Atomicity.test(fibers, requests, newKey(), RACERS);
+            Atomicity found = Atomicity.test(fibers, requests, newKey(), RACERS, rivals == 0 ? REPLACERS : 0);
             if (found.flaw() != null) throw unfit(found.flaw());
             rivals += found.rivals();
             if (found.rivals() < RACERS - 1) fibers.sleep(fibers.random().nextLong(RETRY_MILLIS, 4 * RETRY_MILLIS));
