@@ -38,6 +38,12 @@ public final class Planner {
     /** After a full restart, nodes get this long after the last one joined to bring their disks. */
     private static final long JOIN_WAIT_MILLIS = 3_000;
 
+    /**
+     * The same while some shards have turned up and others have not. Nodes that start together share the store's cap, and the first
+     * can be ready ten seconds before the rest. Giving it everything would have the whole cluster copied twice.
+     */
+    private static final long MISSING_DISKS_WAIT_MILLIS = 15_000;
+
     private static final long REGROUP_EVERY_MILLIS = 5_000;
     private static final long COLD_MILLIS = 30_000;
 
@@ -253,7 +259,9 @@ public final class Planner {
         if (state.shards.isEmpty()) return true;
         Map<ShardId, Integer> found = new HashMap<>();
         state.nodes.values().forEach(node -> node.stored.forEach(id -> found.merge(id, 1, Integer::sum)));
-        coldStart = nowMillis - lastJoinMillis < JOIN_WAIT_MILLIS
+        int turnedUp = Group.count(state.shards.keySet(), found::containsKey);
+        boolean disksMissing = turnedUp > 0 && turnedUp < state.shards.size();
+        coldStart = nowMillis - lastJoinMillis < (disksMissing ? MISSING_DISKS_WAIT_MILLIS : JOIN_WAIT_MILLIS)
                 && state.shards.values().stream()
                         .anyMatch(shard -> found.getOrDefault(shard.id, 0) <= shard.wantedReplicas);
         return coldStart;

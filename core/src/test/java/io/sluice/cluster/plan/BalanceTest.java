@@ -142,6 +142,19 @@ class BalanceTest {
     }
 
     @Test
+    void aNodeThatIsFirstBackFromAFullRestartIsNotGivenEveryShard() {
+        Set<Set<String>> placed = cluster.copySets();
+        int downloads = cluster.bucket.downloads;
+        cluster.stopAll(name(0));
+        cluster.start(name(0));
+        cluster.run(ofSeconds(10));
+        for (int number = 1; number < 12; number++) cluster.start(name(number));
+        cluster.settle().assertHealthy();
+        assertThat(cluster.copySets()).isEqualTo(placed);
+        assertThat(cluster.bucket.downloads).isEqualTo(downloads);
+    }
+
+    @Test
     void aWriterWithMostOfTheWritesGivesSomeUp() {
         List<ShardId> written = firstGroup();
         written.forEach(shard -> cluster.setTraits(shard, new Traits(GB, 0.4, 600)));
