@@ -1,5 +1,7 @@
 # What a search can reuse
 
+This is the design of 0.1.0. [counting.md](counting.md) and [best-hits.md](best-hits.md) say what is kept beside it for large shards.
+
 Every shard changes every second, and a thousand queries make up half the searches. A cache that a refresh empties still helps the
 most popular ones, and anything else must be kept for each segment.
 
