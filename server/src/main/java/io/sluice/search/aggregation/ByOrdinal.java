@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import io.sluice.search.aggregation.Aggregation.Reader;
 import io.sluice.search.aggregation.Aggregation.Tally;
+import io.sluice.search.column.Batch;
 import java.io.IOException;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -59,5 +60,11 @@ final class ByOrdinal implements Reader {
             if (later == null) filler.collect(doc, bucket);
             else bucket.count++;
         }
+    }
+
+    /** A loop of its own, in which the compiler can inline the call. */
+    void collectAll(Batch batch, Tally tally) throws IOException {
+        int[] docs = batch.docs();
+        for (int i = 0; i < batch.size(); i++) collect(docs[i], tally);
     }
 }

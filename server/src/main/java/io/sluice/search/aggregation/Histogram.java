@@ -102,7 +102,7 @@ final class Histogram implements Aggregation {
 
                 @Override
                 public boolean tookAll(Batch batch, Tally tally) throws IOException {
-                    int count = children.isEmpty() ? column.readAll(batch, segment, scope.columns()) : -1;
+                    int count = children.isEmpty() ? values.readAll(batch, scope.columns()) : -1;
                     double[] numbers = batch.numbers();
                     for (int i = 0; i < count; i++) {
                         double step = grid.stepOf(numbers[i], rounding);

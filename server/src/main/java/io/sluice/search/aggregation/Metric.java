@@ -56,7 +56,7 @@ final class Metric implements Aggregation {
 
                 @Override
                 public boolean tookAll(Batch batch, Tally tally) throws IOException {
-                    int count = column.readAll(batch, segment, scope.columns());
+                    int count = values.readAll(batch, scope.columns());
                     if (count < 0) return false;
                     ((Stats) tally).add(batch.numbers(), count);
                     return true;

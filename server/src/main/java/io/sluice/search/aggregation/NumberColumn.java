@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ final class NumberColumn implements Column {
     @Override
     public Numbers open(LeafReaderContext segment) throws IOException {
         return new Numbers(
+                segment,
                 mapped ? DocValues.getSortedNumeric(segment.reader(), field.name()) : DocValues.emptySortedNumeric());
     }
 
@@ -80,23 +82,43 @@ final class NumberColumn implements Column {
         }
     }
 
-    /** Puts the batch's values into {@link Batch#numbers}, and returns how many there are. -1 if they are not in memory. */
-    int readAll(Batch batch, LeafReaderContext segment, SegmentColumns columns) throws IOException {
-        PackedNumbers column = mapped ? columns.numbers(segment.reader(), field.name(), batch.size()) : null;
-        if (column == null) return -1;
-        int count = column.read(batch, field);
-        if (missing == null) return count;
-        Arrays.fill(batch.numbers(), count, batch.size(), missing.doubleValue());
-        return batch.size();
-    }
-
     /** One segment's values. */
     final class Numbers implements Cursor {
+        private final LeafReaderContext segment;
         private final SortedNumericDocValues values;
+        private final @Nullable NumericDocValues single;
         private @Nullable Number substitute;
 
-        private Numbers(SortedNumericDocValues values) {
+        private Numbers(LeafReaderContext segment, SortedNumericDocValues values) {
+            this.segment = segment;
             this.values = values;
+            this.single = DocValues.unwrapSingleton(values);
+        }
+
+        /** Puts the batch's values into {@link Batch#numbers}, and returns how many there are. -1 if a document may have several. */
+        int readAll(Batch batch, SegmentColumns columns) throws IOException {
+            int count = mapped ? batch.numbersRead(field.name()) : 0;
+            if (count < 0) {
+                PackedNumbers column = columns.numbers(segment.reader(), field.name(), batch.size());
+                count = column != null ? column.read(batch, field) : readFromFile(batch);
+                if (count < 0) return -1;
+                batch.onNumbersRead(field.name(), count);
+            }
+            if (missing == null) return count;
+            if (!mapped) batch.forgetNumbers();
+            Arrays.fill(batch.numbers(), count, batch.size(), missing.doubleValue());
+            return batch.size();
+        }
+
+        private int readFromFile(Batch batch) throws IOException {
+            if (single == null) return -1;
+            int[] docs = batch.docs();
+            double[] numbers = batch.numbers();
+            int count = 0;
+            for (int i = 0; i < batch.size(); i++) {
+                if (single.advanceExact(docs[i])) numbers[count++] = field.decode(single.longValue());
+            }
+            return count;
         }
 
         @Override

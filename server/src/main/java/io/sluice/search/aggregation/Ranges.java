@@ -102,7 +102,7 @@ final class Ranges implements Aggregation {
                 @Override
                 public boolean tookAll(Batch batch, Tally tally) throws IOException {
                     if (!children.isEmpty() || spans.length > MAX_PASSES) return false;
-                    int count = column.readAll(batch, segment, scope.columns());
+                    int count = values.readAll(batch, scope.columns());
                     if (count < 0) return false;
                     // One range mostly begins where the last ended, so each bound takes one pass.
                     double reached = Double.NEGATIVE_INFINITY;

@@ -89,7 +89,7 @@ final class Terms implements Aggregation {
                 : byOrdinal(keywords, wanted, bound, segment, scope);
     }
 
-    private Reader byOrdinal(
+    private ByOrdinal byOrdinal(
             KeywordColumn keywords,
             Predicate<Object> wanted,
             Aggregations.Bound bound,
@@ -114,19 +114,24 @@ final class Terms implements Aggregation {
             Scope scope) {
         return new Reader() {
             private SegmentColumns.@Nullable Terms packed;
-            private @Nullable Reader fromFile;
+            private @Nullable ByOrdinal fromFile;
 
             @Override
             public void collect(int doc, Tally tally) throws IOException {
+                fromFile().collect(doc, tally);
+            }
+
+            private ByOrdinal fromFile() throws IOException {
                 if (fromFile == null) fromFile = byOrdinal(keywords, wanted, bound, segment, scope);
-                fromFile.collect(doc, tally);
+                return fromFile;
             }
 
             @Override
             public boolean tookAll(Batch batch, Tally tally) throws IOException {
                 if (packed == null) packed = keywords.packed(segment, scope, batch.size());
                 if (packed != null) ((Counts) tally).count(packed, batch, keywords, wanted);
-                return packed != null;
+                else fromFile().collectAll(batch, tally);
+                return true;
             }
         };
     }

@@ -25,10 +25,8 @@ public final class Batch {
     private @Nullable Batch part;
 
     // Whose values are in the numbers, and how many. Several aggregations often read one field.
-    @Nullable
-    PackedNumbers numbersOf;
-
-    int numberCount;
+    private @Nullable String numbersOf;
+    private int numberCount;
 
     public int size() {
         return size;
@@ -107,6 +105,16 @@ public final class Batch {
     /** Call it before reading numbers for other documents than the last. */
     public void forgetNumbers() {
         numbersOf = null;
+    }
+
+    /** How many of the field's values are in the {@link #numbers}, or -1 if they have not been read. */
+    public int numbersRead(String field) {
+        return field.equals(numbersOf) ? numberCount : -1;
+    }
+
+    public void onNumbersRead(String field, int count) {
+        numbersOf = field;
+        numberCount = count;
     }
 
     /** An empty one, which the next call of this or {@link #copy} overwrites. */

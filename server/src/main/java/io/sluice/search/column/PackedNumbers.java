@@ -86,7 +86,6 @@ public final class PackedNumbers {
 
     /** Puts the batch's values into {@link Batch#numbers}, in no order, and returns how many there are. */
     public int read(Batch batch, MappedField field) {
-        if (equals(batch.numbersOf)) return batch.numberCount;
         long[] found = codes.gather(batch);
         int count = batch.size();
         if (!everyDocHasOne) {
@@ -98,8 +97,6 @@ public final class PackedNumbers {
             }
         }
         coding.decode(found, count, field, batch.numbers());
-        batch.numbersOf = this;
-        batch.numberCount = count;
         return count;
     }
 
