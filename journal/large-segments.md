@@ -40,4 +40,7 @@ quarter of the way through the upload. The machine's 32 cores had a load average
 
 The old stalls did not come back even before the change, and the differences are within this machine's noise. In the short runs the acknowledgment p99 is the kill's.
 The only trace is at the old code's swap, where the slowest acknowledgment was 324 ms and the slowest marker 1,229 ms. So the gain rests on the steps above. Ballast is not
-searched and memory was ample, so these runs say nothing of the warming, nor of a new copy's first minute.
+searched and memory was ample, so these runs say nothing of the warming.
+
+`bench/large-segment new-copy` on 400,000 listings (0.75 GB, two replicas, the same traffic) served 9.8 s after the process started. Routed searches over all nodes had a p99 of
+12 ms, and the slowest in the copy's first minute took 63 ms. The slow first minute was seen at 4M listings, which we have not repeated.

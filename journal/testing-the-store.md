@@ -50,6 +50,7 @@ with that, both found by `PartialStoreIT`:
 - A writer that could not write never met its seal, and went on retrying its log 90 s after the failover. It now reads its head while it is stuck.
 
 A 503 SlowDown or 429 ends a request's run of failures, so a node that got nothing else was never blamed. Six seconds of nothing else now count as failing.
+With the cap of four nodes cut to 8 requests a second for 50 s, 674 requests were throttled and no primary moved.
 
 For cleanup we first meant to give up on a refused request. Health would then have had to remember a failure that nothing was retrying, and to forget
 it by a timer. Instead each step retries for ever on a fiber of its own, and the round goes on without it.
