@@ -26,11 +26,8 @@ public final class RequestBudget {
 
     private static final long RETRY_MILLIS = 80;
 
-    /** With no limit, a proof waits behind the reads of every checkpoint that its copy has missed. */
-    private static final long LONGEST_RETRY_MILLIS = 600;
-
     /** A replica's share is small, and its proofs must still get through. */
-    private static final double LEAST_RETRIES_PER_SECOND = 6;
+    private static final double LEAST_RETRIES_PER_SECOND = 12;
 
     /** The oldest job goes first, so that several large transfers end one after another and not all at the end. */
     private record Waiter(long job, long arrival, Signal turn) {
@@ -81,19 +78,15 @@ public final class RequestBudget {
     }
 
     /**
-     * How long a request that got a 503 must wait. All of a node's take turns, at the pace of its share, so that many which were
-     * refused together do not come back together.
+     * How long a request that got a 503 must wait. All of a node's take turns, at what the pressure leaves of its share. So
+     * their retries add the same load, however many of them there are.
      */
     long retryTurnMillis() {
         long now = fibers.millis();
-        long gap = Math.round(1_000 / Math.max(LEAST_RETRIES_PER_SECOND, sharePerSecond));
-        long turn = Math.min(lastRetryAt + gap, now + upTo(LONGEST_RETRY_MILLIS));
-        lastRetryAt = Math.max(turn, now + upTo(RETRY_MILLIS));
+        double perSecond = Math.max(LEAST_RETRIES_PER_SECOND, sharePerSecond * pressure.shareFactor(now));
+        long soonest = now + fibers.random().nextLong(RETRY_MILLIS / 2, RETRY_MILLIS);
+        lastRetryAt = Math.max(lastRetryAt + Math.round(1_000 / perSecond), soonest);
         return lastRetryAt - now;
-    }
-
-    private long upTo(long millis) {
-        return fibers.random().nextLong(millis / 2, millis);
     }
 
     /**

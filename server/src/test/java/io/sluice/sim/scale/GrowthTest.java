@@ -59,6 +59,15 @@ final class GrowthTest {
     }
 
     @Test
+    void retriesKeepToAFewASecondOnEachNodeHoweverFarTheCapIsBelowWhatTheNodesWereTold() {
+        Shape shape = new Shape(4, 6, GROUP.updates(), 3_000, GROUP.gigabits());
+        Growth growth = started(shape);
+        growth.setCap(10);
+        growth.run(30);
+        assertThat(growth.killWriter(10).requests()).isLessThan(20.0 * shape.nodes());
+    }
+
+    @Test
     void aZoneThatReturnsAndAFullRestartMoveNoCopy() {
         Growth growth = started(SMALL);
         List<Set<String>> before = growth.placement();
