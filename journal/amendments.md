@@ -74,6 +74,17 @@ So recognising a listing that is sent again pays 30 times over. It costs every o
 We had expected the lookup to lead the first profile. It was the source: unpacking and splitting it, and the collector's tracing of each new one until the next flush. With packed stored fields too, whose header is read alone, `bench/repricing` gave
 15 to 16 µs on the writer: 100,000 changes a second took 1.6 cores on eight shards and 1.5 on one.
 
+## Whole processes
+
+At the standard rate the gain in CPU is far smaller. Four nodes, five shards of 30,000 listings with three replicas, 312 updates a second for 120 s after 90 of warm-up, no searches:
+
+| | CPU of all nodes for an update, ms | Bytes uploaded | Requests a second | Freshness and acknowledgment p99, ms |
+|---|---|---|---|---|
+| Release | 1.90 | 16,052 | 17.5 | 1,108 and 238 |
+| Now | 1.51 | 4,227 | 17.3 | 1,144 and 202 |
+
+In a profile a minute into such a run, applying, flushing and merging were 26% of the writer. The compiler took 21% and the S3 client 17%, for ten log slots a second whatever they hold. Replicas were mostly answering the generator's polls.
+
 ## Small merges
 
 Of the 5,334 bytes, amendments are about 200, the log 480, flushes 755 and merges 3,830. A flush of 12 listings takes 3.8 KB for each, since nearly every term in it is new. Below its floor, Lucene's policy merged seven flushes
@@ -111,9 +122,19 @@ CPU for a search, against the same code with every change indexed again. The thi
 | 120,000 listings after 60,000 updates, real processes, routed | The standard mix, µs, in two windows | 1,251; 919 | 1,364; 933 | +9%; +2% |
 | | Filter and sort; facets | 843; 926 | 894; 994 | +6%; +7% |
 
-A whole-catalog sort walks a segment's amended values and then its points, so it checks two first batches where it checked one. One walk over both in order should remove that, and is not built.
+Those rows are from before two changes to the sort, which we then timed alone after 2M changes, over 5,012 searches:
+
+| Change | Mean, ms | p99, ms | Indexed again, in the same run |
+|---|---|---|---|
+| As above | 1.83 | 12.0 | 1.10; 3.5 |
+| A segment's points are walked before its amended values, since they set the tighter bound | 1.61 | 11.4 | 1.10; 3.5 |
+| And a searched field's values are derived from the last checkpoint's; under a profiler | 1.70 | 5.7 | 1.43; 4.6 |
+
+We had blamed the second walk. More of the gap was the first search after each refresh, which visited every page to find the few that were new. A sort still costs 19% more.
 
 ## Tests
 
 `AmendmentHistoryTest` compares a shard with plain Lucene that indexes every write whole, through failovers, held merges, changes of mapping and open views. It caught five of six planted bugs: no carrying over, no check of the
 document's age, no check of its shape, lost white space, and points out of order. The sixth, counting from node sizes, needs a segment with no deletes, and `AmendmentsTest` catches it. The write path's simulator caught the first in 4 of 20 schedules.
+
+On three nodes with 512 MB heaps, a million short listings took 30,000 changes a second for 100 s, through a killed writer and a forced merge. Writes resumed in 1.1 s, and every copy had every acknowledged one.
