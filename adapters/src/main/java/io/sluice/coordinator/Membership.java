@@ -54,6 +54,8 @@ public final class Membership implements Election, AutoCloseable {
     private @Nullable Registration rival;
     private long rivalSinceNanos;
     private boolean rivalReported;
+    private boolean outvoted;
+    private long outvotedSinceNanos;
     private boolean mixUpReported;
     private long checkedAtNanos;
     private long disconnectedAtNanos;
@@ -155,7 +157,10 @@ public final class Membership implements Election, AutoCloseable {
                 disconnectedAtNanos = System.nanoTime();
                 session = current;
             }
-            if (rival == null && System.nanoTime() - startedAtNanos > FIRST_CONTACT_NANOS && started.complete(null)) {
+            if (rival == null
+                    && !outvoted
+                    && System.nanoTime() - startedAtNanos > FIRST_CONTACT_NANOS
+                    && started.complete(null)) {
                 LOG.warn("no answer from the coordinator at {} yet; still trying", connectString);
             }
             awaitWakeUp();
@@ -168,6 +173,7 @@ public final class Membership implements Election, AutoCloseable {
         if (current.isLost()) return false;
         if (!current.isConnected()) {
             rival = null;
+            outvoted = false;
             disconnectedAtNanos = System.nanoTime();
             return true;
         }
@@ -204,12 +210,10 @@ public final class Membership implements Election, AutoCloseable {
         if (started.isDone()) refilledAtNanos = System.nanoTime() + REFILL_NANOS;
         String other = current.clusterOutvoting(cluster, !everJoined);
         if (other != null) {
-            String problem = ClusterClaims.mixUp(other, "holds cluster " + cluster);
-            if (!started.completeExceptionally(new IllegalStateException(problem)) && !mixUpReported)
-                LOG.error(problem);
-            mixUpReported = true;
+            onOutvotedBy(other);
             return;
         }
+        outvoted = false;
         Registration holder = current.join(this::mayDisplace);
         if (holder == null) {
             LOG.info("registered with the coordinator as [{}]", self.name());
@@ -227,6 +231,16 @@ public final class Membership implements Election, AutoCloseable {
                     + ". Give each node its own --name.";
             if (!started.completeExceptionally(new IllegalStateException(problem))) LOG.error(problem);
         }
+    }
+
+    /** The others may be dead, and their claims about to expire. */
+    private void onOutvotedBy(String other) {
+        if (!outvoted) outvotedSinceNanos = System.nanoTime();
+        outvoted = true;
+        if (mixUpReported || System.nanoTime() - outvotedSinceNanos < NAME_WAIT_NANOS) return;
+        mixUpReported = true;
+        String problem = ClusterClaims.mixUp(other, "holds cluster " + cluster);
+        if (!started.completeExceptionally(new IllegalStateException(problem))) LOG.error(problem);
     }
 
     private void settle() {

@@ -10,6 +10,7 @@ import io.sluice.coordinator.ClusterClaims;
 import io.sluice.format.Keys;
 import io.sluice.probe.StartCheck;
 import io.sluice.runtime.Fibers;
+import io.sluice.transport.FailureTimers;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -18,17 +19,15 @@ import org.jspecify.annotations.Nullable;
 /** Makes sure that a starting node's bucket is its cluster's, and that the store is fit for use. For fibers only. */
 record BucketOpener(
         Fibers fibers, Bucket bucket, ShardDisk disk, Supplier<@Nullable String> runningCluster, FormatGate formats) {
+    private static final long ASK_EVERY_MILLIS = 1_000;
+
     /** Waits for a store that is down, and throws for the wrong bucket or an unfit store. */
     BucketCatalog open() {
         String onDisk = fibers.call(() -> Optional.ofNullable(disk.cluster())).orElse(null);
         // A bucket that is not this cluster's is left as it was.
         if (!hasCatalog()) {
             if (onDisk != null) throw notTheDisks(onDisk, "is empty");
-            String running =
-                    fibers.call(() -> Optional.ofNullable(runningCluster.get())).orElse(null);
-            // Those nodes may have started at the same time as this one, on this bucket.
-            if (running != null && !hasCatalog())
-                throw new IllegalStateException(ClusterClaims.mixUp(running, "is empty"));
+            requireNoOtherClusterRuns();
             formats.pass(false);
             // Nodes that race to create the catalog rely on the store's conditions.
             StartCheck.run(fibers, bucket);
@@ -43,6 +42,19 @@ record BucketOpener(
         StartCheck.run(fibers, bucket);
         if (outdated) catalog.update(UnaryOperator.identity());
         return catalog;
+    }
+
+    /** Nodes that seem to run may be dead, or may have started at the same time as this one, on this bucket. */
+    private void requireNoOtherClusterRuns() {
+        long deadline = fibers.millis() + FailureTimers.STANDARD.dropped();
+        while (true) {
+            boolean last = fibers.millis() >= deadline;
+            String running =
+                    fibers.call(() -> Optional.ofNullable(runningCluster.get())).orElse(null);
+            if (running == null || hasCatalog()) return;
+            if (last) throw new IllegalStateException(ClusterClaims.mixUp(running, "is empty"));
+            fibers.sleep(ASK_EVERY_MILLIS);
+        }
     }
 
     private boolean hasCatalog() {
