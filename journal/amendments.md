@@ -74,6 +74,9 @@ So recognising a listing that is sent again pays 30 times over. It costs every o
 We had expected the lookup to lead the first profile. It was the source: unpacking and splitting it, and the collector's tracing of each new one until the next flush. With packed stored fields too, whose header is read alone, `bench/repricing` gave
 15 to 16 µs on the writer: 100,000 changes a second took 1.6 cores on eight shards and 1.5 on one.
 
+Offered 400,000 a second, one shard took 131,700 and refused the rest, and another index on its writer had a freshness p99 of 1.31 s. An earlier run, which offered 200,000 to eight shards
+on a machine short of real cores, took 53,600 and pushed that index to 10 s. So a writer whose cores are all taken does not protect its quiet shards.
+
 ## Whole processes
 
 At the standard rate the gain in CPU is far smaller. Four nodes, five shards of 30,000 listings with three replicas, 312 updates a second for 120 s after 90 of warm-up, no searches:
