@@ -32,13 +32,14 @@ Slots with records are limited too, to 2,000. A limit of 600 would have done for
 then stop its writer's other shards after a minute even at a trickle of writes.
 
 **How long.** The limit must cover half itself, at which shards publish early, plus what arrives during one publish. And a successor must replay,
-flush and upload it in 10 s. `bench/stalled-load`, three nodes with 1 GB heaps, on a machine whose 24 cores had 50 to 100 runnable threads:
+flush and upload it in 10 s. `bench/stalled-load`, three nodes with 1 GB heaps, on a machine whose 24 cores had 20 to 115 runnable threads:
 
 | Limit | Replay | Kills | From the kill until every shard acknowledges, s |
 |---|---|---|---|
 | 32 MB | One thread a shard | 4 | 3.2 to 7.6 |
 | 96 MB | Every core | 15 | 3.5 to 13.2, with 5.9 in the middle. Two missed the 10 s, both beside another of our load tests |
 | **64 MB** | Every core | 18 | 2.3 to 6.2, with 3.8 in the middle |
+| The same again, after the last changes | Every core | 17 | 2.4 to 8.5, with 4.2 in the middle |
 
 ## Replay
 
