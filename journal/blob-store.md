@@ -40,3 +40,23 @@ A router in front would carry every byte and be the bottleneck itself, so nodes 
 would turn each listing and batch of deletes into one request per member, and spend the cap under test; hashing the
 first two components keeps a writer's or shard's objects together. A node with the wrong list would split a conditional
 write over two members, so each request says which member it expects, and each directory remembers which it is.
+
+## Speed, in release 0.1.0
+
+One run of the standard store with no cap, on a shared 32-core AMD EPYC machine (load average about 40) with ext4:
+
+```sh
+bin/sluice store --dir /var/tmp/store --rps 0 &
+mvn -q -Dquick -DskipTests package && java -cp "$(printf %s: */target/{,test-}classes)target/lib/*" \
+  io.sluice.teststore.StoreLoad http://127.0.0.1:9000 $! 3000
+```
+
+| Work | Result | Store's cores | Client's cores |
+|---|---|---|---|
+| 3,000 requests/s of 64 KB, two PUTs for each GET, warm | PUT p50 37 ms and p99 160 ms; GET 24 and 113 ms | 2.8 | 1.7 |
+| Upload of 6.4 GB in 64 MiB parts, 16 at a time | 1,021 MB/s | 2.8 | 1.0 |
+| Completing it | 0.10 s | | |
+| Download, 16 ranges at a time | 1,373 MB/s, of the 1,440 that 90 MB/s a request allows | 2.4 | 1.4 |
+
+In its first ten seconds, with a client as cold, the p99 was 1.3 s. Three members with `--rps 300` admitted 300
+requests/s of the 591 offered.

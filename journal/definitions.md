@@ -58,11 +58,11 @@ A field must be in the catalog before its document is acknowledged, since shards
 | `_cluster/reroute` refused a move after starting others | They are one order, which is undone as a whole |
 | It was a missing index's first write | It is tried against an empty mapping first |
 
-I had judged the failover case too rare to matter. The simulator met it in 6 of its first 60 schedules.
+We had judged the failover case too rare to matter. The simulator met it in 6 of its first 60 schedules.
 
 ## A creation on a stopping node
 
-It waited up to 30 s for its shards, and the port gave it 10. I could not reproduce it with three nodes, in four stops; one node does it every time. Any request could end that way, so whatever is still running a second before the connections close gets a 503. Waits for health end at once, so a creation says that its index exists.
+It waited up to 30 s for its shards, and the port gave it 10. We could not reproduce it with three nodes, in four stops; one node does it every time. Any request could end that way, so whatever is still running a second before the connections close gets a 503. Waits for health end at once, so a creation says that its index exists.
 
 ## Dead writers
 

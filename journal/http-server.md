@@ -62,3 +62,17 @@ The first run of a 307-case selection passed 236. Failures came in clumps, from 
 25 cases of the `terms` aggregation from running, and a closed index 10 others. We had planned neither. Both were small, and
 closing gave a way to change synonyms without a reindex. With the `ip` type in, the wider suite exposed one wrong answer:
 `date_range` read a numeric bound as milliseconds even in an `epoch_second` field.
+
+Release 0.1.0 stood here:
+
+| Cases | Passed | Need something unsupported, or differ | Left out by the suite itself |
+|---|---|---|---|
+| The 307 that CI runs, from release 3.8.0 | 280 | 22, all in the skip list | 5 |
+| The 311 on what a catalog cannot do without: documents, indices, aliases, health, basic search and facets | 290 | 17 | 4 |
+| 591: those 311, and the ones on `_mget`, `_msearch`, scrolls, `_cat`, settings, `_analyze`, `collapse`, `exists` and more | 509 | 62 | 20 |
+
+The last two rows are from the suite's development branch, and the skip list does not cover them. Most of their misses need `profile`,
+`inner_hits`, hidden indices, `ip_range`, `date_nanos` or options of `_analyze`. The rest of the suite is mostly about features that Sluice
+lacks.
+
+Since then one more of the 307 has joined the skip list. It expects a sum of longs to wrap around, which Sluice refuses.

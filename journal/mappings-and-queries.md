@@ -87,3 +87,10 @@ request that Sluice refuses for its buckets is no longer sent there.
 
 We kept our answer in two cases. OpenSearch 3.5 shifts an epoch bound by `time_zone`, although it is an instant. And for `tv*` with the synonym
 `red shoe` it searches for `red` or `tv` or `shoe*`.
+
+## Where release 0.1.0 stood
+
+Against OpenSearch 3.5.0, seeds 7000 to 7101 sent 41,203 requests, and 15 answers differed. By its request, each is a case in the
+[table of differences](../docs/differences.md): 6 totals of `exists`, 3 bad values in clauses that cannot matter, 2 wildcards with synonyms of several words,
+2 overlapping fragments, a fuzzy word and an epoch bound with a time zone. Those seeds found no fault, but most earlier runs found one or more, so some are
+likely to remain.

@@ -37,3 +37,9 @@ With a store of several members, the judge assumes that each key is written on o
 | What happens | Seen |
 |---|---|
 | `check` with seed 721 did not recover: its nodes found their ports taken when they restarted. Its safety rules passed | Once. Other tests were using that range of ports, which is the likely cause |
+
+## The systemd units, alerts and dashboard
+
+The units pass `systemd-analyze verify`. Their command lines have run three coordinators and three nodes as the user `sluice`, with a read-only system and no home, but not under systemd itself.
+
+In a real Prometheus, beside a secured cluster under load, the queries of all 15 panels returned data. A 75 s store outage fired `SluiceStoreUnreachable`, `SluiceCopiesRefusing` and `SluiceReplicaLagging`, and a stopped node fired `SluiceNodeDown`. The dashboard has not been opened in Grafana itself.

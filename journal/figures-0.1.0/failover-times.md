@@ -84,3 +84,23 @@ use it. In four pairs of starts side by side, a node listened after 5.2 to 6.8 s
 the slow start.
 
 Run it on each machine, and again after upgrading Sluice or the JDK. With a cache that does not fit, the JVM logs that and starts without it.
+
+## On one large machine
+
+On one 32-core machine that was busy with other work, with the standard store, nearly empty shards and a light load of
+writes and searches. The figure is the longest that a request waited. No request failed.
+
+| Event | 4 nodes, 4 shards, 2 replicas | 12 nodes, 16 shards, 3 replicas, cap of 120 |
+|---|---|---|
+| No fault | 0.24 s | 0.30 s |
+| Writer killed | 0.94 s | 0.95 to 1.34 s (5 kills) |
+| Writer killed while the coordinator is down | 0.92 s | |
+| Writer and controller killed together | 1.12 s | |
+| Writer paused | 3.6 s | 3.9 to 4.0 s (3 pauses) |
+| Writer cut off from the store | | 4.1 s |
+| Controller paused | | 0.28 s |
+| Writer and controller paused together | | 5.3 s |
+| Primary moved, writer drained, rolling restart | 0.31, 0.68 and 0.46 s | |
+
+`mvn -Dquick verify -Dtest=None -Dit.test=OperationsIT` prints the first column. The second comes from `sluice up --nodes 12 --zones 3
+--coordinators 3 --store-rps 120`, signals sent to its processes, and three clients that each repeat a bulk of 40 and a search.

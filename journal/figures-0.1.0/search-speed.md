@@ -195,7 +195,7 @@ as one of 75 would be. [The journal](../whole-catalog.md) has the details.
 ## Not measured
 
 - Shards of full size, or any beyond 625,000 items.
-- The highest load with TLS. At a moderate one its [cost](../../docs/security.md#what-it-costs) is within the noise.
+- The highest load with TLS. At a moderate one its [cost](security-cost.md) is within the noise.
 - The baseline in a merge wave, with whole-catalog searches alone, or on larger shards.
 
 [The journal](../search-bottlenecks.md) has the bottlenecks in turn, and what did not help.
