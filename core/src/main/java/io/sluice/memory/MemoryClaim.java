@@ -27,7 +27,14 @@ public final class MemoryClaim implements AutoCloseable {
 
     /** Throws a 429 if there is no room now, or a 413 if there never will be. */
     public synchronized void add(long more) {
-        if (!tryAdd(more)) throw refusalOf(bytes + more - spareBytes);
+        if (tryAdd(more)) return;
+        // A node is never quite idle, so a request that has nearly all of the budget to itself would do no better next
+        // time.
+        boolean alone = !arriving
+                && holders > 0
+                && budget.usedBytes() - bytes < budget.limitBytes() / 16
+                && bytes > budget.limitBytes() / 2;
+        throw refusalOf(alone ? Long.MAX_VALUE : bytes + more - spareBytes);
     }
 
     /** The error for work that needs that much in all, and found no room. */

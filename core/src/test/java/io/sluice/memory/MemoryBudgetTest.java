@@ -35,6 +35,20 @@ final class MemoryBudgetTest {
     }
 
     @Test
+    void aRequestThatFillsAnAlmostIdleNodeIsNotToldToComeAgain() {
+        budget.open().add(MB / 2);
+        MemoryClaim growing = budget.open();
+        assertThat(statusOf(() -> {
+                    while (true) growing.add(64 << 10);
+                }))
+                .isEqualTo(413);
+
+        growing.release(2 * MB);
+        budget.open().add(MB);
+        assertThat(statusOf(() -> growing.add(2 * MB))).as("beside others").isEqualTo(429);
+    }
+
+    @Test
     void workThatOutlivesItsClientStaysCounted() {
         CompletableFuture<Void> work = new CompletableFuture<>();
         MemoryClaim claim = budget.open();
