@@ -135,7 +135,7 @@ public final class CheckCommand implements Callable<Integer> {
     }
 
     /** A bucket can be clean for a moment and then not, since files are stored again after two grace periods. */
-    private static boolean isCleanAndAtRest(Rig rig, Limits limits) throws IOException {
+    private static boolean isCleanAndAtRest(Rig rig, Limits limits) throws IOException, InterruptedException {
         long restingSince = HistoryFile.now() - RESTING_GRACE_PERIODS * limits.grace();
         List<Event> events = rig.storeEvents();
         return events.stream()

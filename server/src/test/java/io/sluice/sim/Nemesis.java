@@ -53,6 +53,8 @@ final class Nemesis<M extends Machine> {
     }
 
     void strike() {
+        // Clients may have deleted every index, which leaves no primary or replica to aim at.
+        if (controller.layout().shards().isEmpty() || controller.placesNothing()) return;
         String primary = anyPrimary();
         boolean onPrimary = world.chance(0.4);
         world.pick(faults)

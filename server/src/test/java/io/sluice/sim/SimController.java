@@ -50,6 +50,10 @@ final class SimController {
         return layout;
     }
 
+    boolean placesNothing() {
+        return shards.isEmpty();
+    }
+
     void setLossRate(double rate) {
         lossRate = rate;
     }

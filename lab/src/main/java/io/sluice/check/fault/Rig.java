@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster whose processes reach each other only through a {@link Network}. Clients reach them directly. */
@@ -29,6 +30,8 @@ public final class Rig implements Closeable {
     static final List<String> NODES_WITH_SETTABLE_CLOCKS = List.of("node-1", "node-2");
 
     private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(3);
+
+    private static final Pattern UPLOAD_KEY = Pattern.compile("<Upload><Key>(?!probes(/|%2F))");
 
     final LocalCluster cluster;
     final Network network;
@@ -97,8 +100,9 @@ public final class Rig implements Closeable {
                 .toList();
     }
 
-    public long unfinishedUploads() {
-        return store().get("/_admin/stats").body().required("uploads").asLong();
+    /** Those under {@code probes/} are left out, as objects there are: they have 20 minutes, whatever the grace period. */
+    public long unfinishedUploads() throws IOException, InterruptedException {
+        return UPLOAD_KEY.matcher(store().text("/sluice?uploads")).results().count();
     }
 
     /** Records each process that has ended by itself, and starts it again. */

@@ -123,10 +123,17 @@ public final class Http {
         }
     }
 
+    /** An answer that is not JSON. */
+    public String text(String path) throws IOException, InterruptedException {
+        var response = exchange(request("GET", path, "").build());
+        if (response.statusCode() != 200) throw new IOException(path + " gives " + response.statusCode());
+        return new String(response.body(), StandardCharsets.UTF_8);
+    }
+
     /** Nothing if the node does not answer. */
     public Optional<Long> metric(String metric) throws InterruptedException {
         try {
-            return new String(exchange(request("GET", "/_metrics", "").build()).body(), StandardCharsets.UTF_8)
+            return text("/_metrics")
                     .lines()
                     .filter(line -> line.startsWith(metric))
                     .map(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
