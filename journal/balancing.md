@@ -48,3 +48,13 @@ the counts. That cannot cure four copies in three zones: a third of the groups l
 | 1,000 | 4,000 | 16 | 0.96 |
 
 So it follows the shards that fail over, and hardly the cluster. A quiet second costs 1.9 ms at 1,000 nodes, balancing included. We left both.
+
+## On machines
+
+Twelve machines of two cores on `0b205454`, with the standard traffic and 2,200 more searches a second aimed at one group's five shards. The busiest node used 1.70 times the mean CPU at first, and 1.36 times after five minutes.
+Two swaps were made, 85 s in, and none of 1.9 million searches failed. In the six minutes before, under the standard traffic with all 400 whole-catalog searches, nothing moved. Loans have run only in the planner's tests.
+
+## A full restart
+
+On 48 machines that restarted together, one node was ready 7 s before the next, since their tests of the store shared its cap. The planner waited its 3 s, gave that node all 71 shards and filled its disk,
+and the cluster copied shards for three minutes. It now waits 15 s while some shards have turned up on disks and others have not.

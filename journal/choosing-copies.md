@@ -27,7 +27,7 @@ A node measures the expected wait in each of its queues, and quotes it with each
 same figure. So there are three steps, with one formula, *twice the other plus 10 ms*:
 
 1. Gatherers draw lots, weighted by the inverse of the wait. The lot is a hash of the search and the node, which gives calls in common and warm caches with no further rule.
-2. The call says how long it would wait elsewhere, and a node that knows it would take much longer declines. That costs a round trip and no work. We knew the idea from TiKV's replica reads.
+2. The call says how long it would wait elsewhere, and a node that knows it would take much longer declines. That costs a round trip and no work.
 3. A call that takes much longer than its siblings is hedged, to a replica that can start at once.
 
 The primary's copy takes what all replicas decline. It had starved writers before, because gatherers could not see a writer's state. Now the writer quotes the wait that it would
@@ -48,7 +48,7 @@ have on half its processors, and so limits itself.
 
 At 300 nodes the steady p99 fell from 672 ms to 123 with the new rules, and to 105 with balancing, all answered. The busiest node went from 1.81 cores to 1.65 and 1.36.
 
-On 12 machines, one run of each in turn, 160 s after a restart of every node under load, with one node on a slow host:
+On 12 machines, one run of each in turn, for 30 s after 160 s of load on restarted nodes, one of them on a slow host:
 
 | | Routed p99, ms | Whole-catalog p50 and p99, ms | Answered |
 |---|---|---|---|
@@ -87,7 +87,8 @@ With 400 whole-catalog searches a second, a node's calls do not grow with the cl
 | 48 | 38 | 104 | 79 | 1.3 | 370 |
 | 300 | 224 | 117 | 13 | 0.7 | 262 |
 
-The old rules sent 11 pings a second at 300. Fetches peak in between, where each of a node's eight searches a second fetches from up to ten nodes.
+The old rules sent 11 pings a second at 300. Fetches peaked in between, where each of a node's eight searches a second fetched from up to ten nodes. With 10 to 13 calls, each now brings
+its best three hits, which leaves a second round for one search in ten. With 75 calls that would read 225 documents for a page, so there it does not. Its gain alone is unmeasured.
 
 `8377ad2c` has two other ways, in the simulator only. All three leave out the fetches here. 300 nodes:
 
@@ -102,3 +103,5 @@ and a relay is one more node whose pause holds a search up, which this did not m
 
 What a connection does cost is its handshake: 1.4 ms at the caller when warm, which a new controller pays 299 times. A further connection to a node now resumes the session of an earlier one, for 0.2 to 0.5 ms.
 And a working controller now stays in office when the coordinator returns, where the first node to register used to take its place.
+
+At 1,000 nodes and 4,000 shards, with 133 whole-catalog searches a second so that a node has the same work, all were answered, with a p99 of 346 ms. One thread searches a call's 16 shards. With all 400, two cores would be far too few.
