@@ -1,4 +1,6 @@
 package io.sluice.search;
+import java.util.function.Function;
+import com.fasterxml.jackson.databind.JsonNode;
 
 import static io.sluice.search.SearchRig.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,6 +83,22 @@ class HistogramTest {
                 400,
                 "brand",
                 "format");
+    }
+
+    @Test
+    void aLongThatADoubleCannotPlaceIsRefused(@TempDir Path root) throws IOException {
+        long edge = 1L << 60;
+        try (SearchRig large = new SearchRig(root, 1)) {
+            large.load("{'sizes':" + (edge - 1) + "}", "{'sizes':7}");
+            Function<String, JsonNode> search =
+                    aggregation -> large.node("client").request("search", "", "{'aggs':{'b':{" + aggregation + "}}}");
+            assertFails(search.apply("'range':{'field':'sizes','ranges':[{'to':" + edge + "}]}"), 400, "2^53");
+            assertFails(search.apply("'histogram':{'field':'sizes','interval':1,'min_doc_count':1}"), 400, "2^53");
+            assertThat(search.apply("'range':{'field':'sizes','ranges':[{'to':" + Long.MAX_VALUE + "}]}")
+                            .at("/aggregations/b/buckets/0/doc_count")
+                            .asInt())
+                    .isEqualTo(2);
+        }
     }
 
     private static Map<Double, Long> buckets(String options) {

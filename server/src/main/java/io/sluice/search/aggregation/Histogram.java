@@ -85,6 +85,11 @@ final class Histogram implements Aggregation {
             throw SluiceException.illegalArgument("Extended bounds have to be inside hard bounds");
         DoublePredicate within = grid.within(allowed.min(), allowed.max());
         DoubleUnaryOperator rounding = column::round;
+        DoubleUnaryOperator stepOf = value -> {
+            double step = grid.stepOf(value, rounding);
+            if (column.blurs(value)) column.requireClearSide(value, grid.keyOf(step));
+            return step;
+        };
         Aggregations.Bound bound = children.bind(scope);
         return segment -> {
             NumberColumn.Numbers values = column.open(segment);
@@ -94,7 +99,7 @@ final class Histogram implements Aggregation {
                 public void collect(int doc, Tally tally) throws IOException {
                     double previous = Double.NaN;
                     for (int left = values.advance(doc); left > 0; left--) {
-                        double step = grid.stepOf(values.next(), rounding);
+                        double step = stepOf.applyAsDouble(values.next());
                         if (step != previous && within.test(step)) filler.collect(doc, ((Steps) tally).bucket(step));
                         previous = step;
                     }
@@ -105,7 +110,7 @@ final class Histogram implements Aggregation {
                     int count = children.isEmpty() ? values.readAll(batch, scope.columns()) : -1;
                     double[] numbers = batch.numbers();
                     for (int i = 0; i < count; i++) {
-                        double step = grid.stepOf(numbers[i], rounding);
+                        double step = stepOf.applyAsDouble(numbers[i]);
                         if (within.test(step)) ((Steps) tally).bucket(step).count++;
                     }
                     return count >= 0;

@@ -1,4 +1,5 @@
 package io.sluice.search.aggregation;
+import io.sluice.error.SluiceException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
@@ -52,6 +53,19 @@ final class NumberColumn implements Column {
     /** What the field would hold for a number. */
     double round(double number) {
         return field.roundBound(number);
+    }
+
+    /** Whether several of the field's values become this same double. */
+    boolean blurs(double number) {
+        return whole && Math.abs(number) >= 0x1p53 && Double.isFinite(number);
+    }
+
+    /** Rounding keeps order, so only a value that rounds to a bucket's very edge could be on the wrong side of it. */
+    void requireClearSide(double value, double edge) {
+        if (value == edge && blurs(edge))
+            throw SluiceException.illegalArgument("a value of " + field + " is too near the bucket edge " + edge
+                    + " to be placed: edges are doubles, which skip whole numbers beyond 2^53."
+                    + " Use [filters] with [range] queries, which are exact.");
     }
 
     double parse(JsonNode value) {

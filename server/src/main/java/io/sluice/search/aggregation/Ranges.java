@@ -1,4 +1,5 @@
 package io.sluice.search.aggregation;
+import java.util.stream.DoubleStream;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -81,6 +82,10 @@ final class Ranges implements Aggregation {
     public Binding bind(Scope scope) throws IOException {
         NumberColumn column = source.numbers(scope).forRanges();
         Span[] spans = spans(column::parseBound);
+        double[] blurred = Arrays.stream(spans)
+                .flatMapToDouble(span -> DoubleStream.of(span.from(), span.to()))
+                .filter(column::blurs)
+                .toArray();
         Aggregations.Bound bound = children.bind(scope);
         return segment -> {
             NumberColumn.Numbers values = column.open(segment);
@@ -92,6 +97,7 @@ final class Ranges implements Aggregation {
                     int next = 0;
                     for (int left = values.advance(doc); left > 0; left--) {
                         double value = values.next();
+                        for (double edge : blurred) column.requireClearSide(value, edge);
                         for (; next < spans.length && spans[next].from() <= value; next++) {
                             if (value < spans[next].to())
                                 filler.collect(doc, ((FixedBuckets) tally).bucket(spans[next].position()));
@@ -101,7 +107,7 @@ final class Ranges implements Aggregation {
 
                 @Override
                 public boolean tookAll(Batch batch, Tally tally) throws IOException {
-                    if (!children.isEmpty() || spans.length > MAX_PASSES) return false;
+                    if (!children.isEmpty() || spans.length > MAX_PASSES || blurred.length > 0) return false;
                     int count = values.readAll(batch, scope.columns());
                     if (count < 0) return false;
                     // One range mostly begins where the last ended, so each bound takes one pass.
