@@ -24,9 +24,11 @@ import org.apache.zookeeper.CreateMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A bucket of release 0.1.0 must open in every later one. To keep one for a new release:
+ * A bucket of each release must open in every later one. To keep one for a new release:
  * {@code mvn -Dquick test -Dtest=KeptBucketIT#write -Dkept.bucket=core/src/test/resources/kept-buckets/VERSION.zip}.
  */
 class KeptBucketIT {
@@ -57,9 +59,10 @@ class KeptBucketIT {
         }
     }
 
-    @Test
-    void opensWithItsMappingsAliasesDeletesAndLog() throws IOException {
-        replaceBucket(KeptBucket.load());
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void opensWithItsMappingsAliasesDeletesAndLog(String release) throws IOException {
+        replaceBucket(KeptBucket.load(release));
         cluster.start("node-1");
         cluster.awaitGreen();
 
@@ -77,7 +80,7 @@ class KeptBucketIT {
             assertThat(hits.findValuesAsText("_id")).as(query).containsExactlyInAnyOrder("10", "11");
             assertThat(hits.findValuesAsText("story")).containsOnly(KeptTypes.STORY);
         }
-        // Item 10 is in a segment that has no doc values for places.
+        // From 0.1.0, item 10 is in a segment that has no doc values for places.
         assertThat(cluster.call(
                                 "POST",
                                 "/items/_search",

@@ -1,8 +1,8 @@
 package io.sluice.search.aggregation;
-import io.sluice.error.SluiceException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
+import io.sluice.error.SluiceException;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.column.Batch;

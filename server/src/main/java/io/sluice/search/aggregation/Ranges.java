@@ -1,5 +1,4 @@
 package io.sluice.search.aggregation;
-import java.util.stream.DoubleStream;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /** A bucket for each of several ranges, which include their {@code from} and not their {@code to}. */
