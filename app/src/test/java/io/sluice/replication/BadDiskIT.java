@@ -25,10 +25,7 @@ final class BadDiskIT {
         Shop shop = new Shop(cluster, 2);
         String primary = shop.primary();
         String replica = shop.replicas().getFirst();
-        // A periodic refresh in the middle of a bulk would split its segment.
-        shop.setRefreshInterval("1h");
-        for (int i = 0; i < 4; i++) shop.writeMegabytes(primary, 9, "true");
-        shop.setRefreshInterval("1s");
+        for (int i = 0; i < 4; i++) shop.writeOneSegment(primary, 9);
 
         cluster.kill(replica);
         List<Path> segments = largeFiles(replica);

@@ -86,10 +86,19 @@ final class Shop {
 
     /** Writes about that many megabytes that do not compress, in one bulk. */
     void writeMegabytes(String via, int megabytes, String refresh) {
+        writeNoise(via, megabytes * 1_000_000 / FILLER_BYTES, FILLER_BYTES, refresh);
+    }
+
+    /** As one item, since a shard that is being loaded spreads a bulk over several threads' segments. */
+    void writeOneSegment(String via, int megabytes) {
+        writeNoise(via, 1, megabytes * 1_000_000, "true");
+    }
+
+    private void writeNoise(String via, int items, int bytesEach, String refresh) {
         StringBuilder body = new StringBuilder();
         List<String> ids = new ArrayList<>();
-        byte[] noise = new byte[FILLER_BYTES];
-        while (ids.size() < megabytes * 1_000_000 / FILLER_BYTES) {
+        byte[] noise = new byte[bytesEach];
+        while (ids.size() < items) {
             ids.add("item-" + written.getAndIncrement());
             random.nextBytes(noise);
             body.append("{\"index\":{\"_id\":\"%s\"}}\n{\"filler\":\"%s\"}\n"

@@ -137,10 +137,13 @@ class LoadIT {
             })
     void anUnmappedTargetOfCopyToGetsTheTypeOfItsFirstValue(String mappings) throws IOException {
         String index = "copied" + mappings.length();
-        CLUSTER.createIndex(
-                index,
-                ("{'settings': {'number_of_shards': 4, 'number_of_replicas': 0}, 'mappings': {" + mappings + "}}")
-                        .replace('\'', '"'));
+        CLUSTER.call(
+                        "PUT",
+                        "/" + index,
+                        ("{'settings': {'number_of_shards': 4, 'number_of_replicas': 0}, 'mappings': {" + mappings
+                                        + "}}")
+                                .replace('\'', '"'))
+                .ok();
         String later = mappings.endsWith("'double'}}") ? "{\"any\": 10}\n" : "{\"sale\": 10}\n";
 
         load(index, ("{\"list\": 10.99}\n" + later.repeat(200)).getBytes(StandardCharsets.UTF_8), "--batch=3")
