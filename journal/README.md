@@ -47,6 +47,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Gathering a search](search-fan-out.md): one call for each node, with proofs, hedges and retries.
 - [Choosing a copy by load](choosing-copies.md): quotes, lots and declines.
 - [The best hits of a large shard](best-hits.md): finding the first page without visiting most matches.
+- [Counting every match of a large shard](counting.md): facets and totals from columns and kept counts.
 - [Whole-catalog searches on 300 nodes](whole-catalog.md): what a search of every shard cost a node.
 - [Search bottlenecks, in the order found](search-bottlenecks.md): profiles of a replica under the standard traffic.
 - [What a search can reuse](search-caches.md): what stays valid when the checkpoint changes every second.

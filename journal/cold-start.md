@@ -2,7 +2,7 @@
 
 On 2-core machines, writes resumed 3 s after a kill, and a restarted node was slow for a minute. `bench/failover.py` showed the same
 on six local cores. The host's speed drifted by up to 1.8 times within minutes, so the comparisons that we trust ran side by side.
-Today's figures are in [figures-0.1.0/failover-times.md](figures-0.1.0/failover-times.md). What was left at the end led to the [slow start](slow-start.md).
+Release 0.1.0's figures are in [figures-0.1.0/failover-times.md](figures-0.1.0/failover-times.md). What was left at the end led to the [slow start](slow-start.md).
 
 ## Where a takeover's 2.0 s went
 
