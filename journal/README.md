@@ -46,6 +46,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 
 - [Gathering a search](search-fan-out.md): one call for each node, with proofs, hedges and retries.
 - [Choosing a copy by load](choosing-copies.md): quotes, lots and declines.
+- [Measuring large shards](measuring-large-shards.md): the rig, what misled us, and why 4M listings gain less than 31M.
 - [The best hits of a large shard](best-hits.md): finding the first page without visiting most matches.
 - [Counting every match of a large shard](counting.md): facets and totals from columns and kept counts.
 - [Whole-catalog searches on 300 nodes](whole-catalog.md): what a search of every shard cost a node.
