@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
-/** Measures a running store for docs/blob-store.md. Arguments: its URLs and process ids, then the requests a second. */
+/** Measures a running store for journal/blob-store.md. Arguments: its URLs and process ids, then the requests a second. */
 public final class StoreLoad {
     private static final int SECONDS = 10;
     private static final int PART_BYTES = 64 << 20;

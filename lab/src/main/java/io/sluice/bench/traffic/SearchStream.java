@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 public final class SearchStream {
     /** The four kinds together make the top 1,000 searches half of all. */
     private static final Zipf POPULARITY = Zipf.withTopShare(2_500_000, 5, 250, 0.5);
-    /** The mean of 3.75 gives the customer's 244,000 shard searches a second. */
+    /** The mean of 3.75 gives the full cluster's 244,000 shard searches a second. */
     private static final int[] FEW_SELLERS = {2, 3, 5, 5};
 
     private static final double QUIET_SHARE = 0.02;
