@@ -56,6 +56,21 @@ Mistakes in the checks themselves:
 - Three runs on eight cores starved each other: a start took 65 s. Reading `/proc` to learn who owned each connection was much of the checker's own
   time, so each node now has its own proxies for the store and the coordinators.
 
+## Every run
+
+| Commit | Runs of `check` | Outcome |
+|---|---|---|
+| Before the fixes | Seeds 1 to 3 and 11 to 13, 15 minutes | All failed, as they should: refusals that added fields in six, replay by the wrong mapping in three, and heaps exhausted by large reads in one. Two more never started, for a missing jar |
+| With planted bugs | Seeds 41 and 42 | Both failed. The first caught the replay and the refusal, and the second the replay and the log |
+| During the work, up to `5a961379` | Seeds 21, 22, 31 to 40 and 43 to 45, 78 minutes | All passed. The checker could not read its own record of the first two, which were judged after that was mended |
+| `6cd29e2b` | Seeds 46 and 47, 12 minutes | Both failed `bucket_is_clean`, on one unfinished upload under `probes/`. The promise exempts that prefix, and the judge left out its objects but not its uploads. It now leaves out both, and `ProbeKeysTest` holds them to their 20 minutes |
+| `d963ba53` | Seeds 101 to 110, 60 minutes | Nine passed. Seed 110 failed `seals_are_final`: a node that tries a failing write for another names its probe after the real key, and the judge took `probes/…/borrowed` for a permanent list. The same record passes the corrected judge |
+
+Before the last commit, 1,000 schedules of writes and 10,000 of replication passed. Two of 600 with snapshots crashed the fault injector, which drew a
+primary when every index was deleted; it now skips that strike. On the last commit a batch of 1,000 was stopped unfinished, to leave its cores to the clusters.
+
+Five clusters on 20 cores were too many for the aim of unsaturated cores. A cluster needs four to itself on average, and more while nodes restart.
+
 ## A larger model, once
 
 The check's segments have about a hundred documents, and reach the paths of large ones only because a property lowers their thresholds.

@@ -109,7 +109,7 @@ final class Bucket {
         return object instanceof Head
                 || object instanceof Owner
                 || (object instanceof Slot slot && slot.equals(seals.get(slot.writer())))
-                || object.key().endsWith("/borrowed")
+                || (object.key().endsWith("/borrowed") && !object.probesTheStore())
                 || object.key().equals("catalog");
     }
 

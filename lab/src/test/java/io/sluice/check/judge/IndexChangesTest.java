@@ -80,6 +80,14 @@ final class IndexChangesTest {
     }
 
     @Test
+    void aListOfBorrowedObjectsStaysButAProbeThatIsNamedAfterOneMayGo() {
+        Function<String, Set<Rule>> deleting =
+                key -> new Story().add(new Event.Put(at(5), key)).delete(6, key).broken();
+        assertThat(deleting.apply("shards/uuid.0/borrowed")).containsExactly(Rule.SEALS_ARE_FINAL);
+        assertThat(deleting.apply("probes/1/shards/uuid.0/borrowed")).isEmpty();
+    }
+
+    @Test
     void aPlannedStopFailsOnlyTheStoppedNodesClients() {
         Function<String, Set<Rule>> stopping = node -> new Story()
                 .fail(6, change("second", Action.INDEX), 503, "")
