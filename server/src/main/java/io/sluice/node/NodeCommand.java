@@ -86,6 +86,10 @@ public final class NodeCommand implements Callable<Integer> {
                     "How long /_ready says 503 after SIGTERM before the port closes. A load balancer needs that long to notice.")
     Duration stopNotice;
 
+    /**
+     * It keeps programs working that delete by pattern. It is off because one such request can remove every index, so
+     * turn it on only where the data can be thrown away, as in tests. journal/snapshots.md has the way back from a deletion.
+     */
     @Option(
             names = "--allow-wildcard-deletes",
             description = "Let a request delete the indices or snapshots that a pattern matches.")
