@@ -25,11 +25,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A bucket of each release must open in every later one. To keep one for a new release:
- * {@code mvn -Dquick test -Dtest=KeptBucketIT#write -Dkept.bucket=core/src/test/resources/kept-buckets/VERSION.zip}.
+ * {@code mvn -Dquick test -Dtest=KeptBucketIT#write -Dkept.bucket=core/src/test/resources/kept-buckets/VERSION.zip}, and
+ * likewise {@code #writeWithASnapshot} with {@code -Dkept.snapshot}.
  */
 class KeptBucketIT {
     @RegisterExtension
@@ -103,10 +105,47 @@ class KeptBucketIT {
                         .path("_primary_term")
                         .asInt())
                 .isEqualTo(3);
-        assertThat(Script.run("verify", "--cluster", cluster.directory().toString())
-                        .succeeded()
-                        .output())
-                .contains("2 shards", "No damage");
+        assertThat(assertNoDamage()).contains("2 shards");
+    }
+
+    /** It ends in a crash, with changes in place both published and only in the log, a snapshot, and an index restored from it. */
+    @Test
+    @EnabledIfSystemProperty(named = "kept.snapshot", matches = ".+")
+    void writeWithASnapshot() throws IOException {
+        cluster.createIndex("items", """
+            {"settings": {"number_of_shards": 2, "number_of_replicas": 0, "refresh_interval": "-1", "gc_deletes": "3650d"},
+             "mappings": {"properties": {"title": {"type": "text"}, "seller": {"type": "keyword"}, "price": {"type": "long"}}}}""");
+        bulk(true, IntStream.range(0, 100).mapToObj(id -> index(id, 1)));
+        bulk(true, Stream.of(index(0, 101), delete(1)));
+        cluster.call("PUT", "/_snapshot/bucket/monday?wait_for_completion=true", "{}")
+                .ok();
+        restoreMondayAs("restored");
+        bulk(true, Stream.of(index(2, 1_001)));
+        bulk(false, Stream.of(index(3, 10_001), delete(4), index(100, 100_000)));
+        assertThat(sumOfPrices("items")).as("the last writes are not published").isEqualTo(1_199);
+        cluster.kill("node-1");
+        try (S3BlobStore store = store()) {
+            KeptBucket.download(store).save(Path.of(System.getProperty("kept.snapshot")));
+        }
+    }
+
+    @Test
+    void opensWithItsSnapshotRestoredIndexAndChangesInPlace() throws IOException {
+        replaceBucket(KeptBucket.load("0.2.0-snapshot"));
+        assertNoDamage();
+        cluster.start("node-1");
+        cluster.awaitGreen();
+
+        assertThat(sumOfPrices("items")).isEqualTo(111_198);
+        assertThat(sumOfPrices("restored")).isEqualTo(199);
+        cluster.call("DELETE", "/items", "").ok();
+        restoreMondayAs("again");
+        assertThat(sumOfPrices("again")).isEqualTo(199);
+        assertThat(cluster.call("PUT", "/again/_doc/1?routing=s1&version=2&version_type=external", "{}")
+                        .status())
+                .as("the marker of the delete came back too")
+                .isEqualTo(409);
+        assertNoDamage();
     }
 
     /** The release took the document with {@code dynamic: false}, then a strict mapping with {@code size} as a long, and was killed. */
@@ -121,11 +160,12 @@ class KeptBucketIT {
         assertThat(cluster.call("PUT", "/items/_doc/2", source).status()).isEqualTo(400);
     }
 
-    @Test
-    void isLeftAloneWhileANodeOfTheReleaseIsRunning() throws Exception {
-        KeptBucket kept = KeptBucket.load();
+    @ParameterizedTest
+    @CsvSource({"0.1.0, 1", "0.2.0, 2"})
+    void isLeftAloneWhileANodeOfTheReleaseIsRunning(String release, int format) throws Exception {
+        KeptBucket kept = KeptBucket.load(release);
         replaceBucket(kept);
-        byte[] entry = new Encoder().number(1).toBytes();
+        byte[] entry = new Encoder().number(format).toBytes();
         String coordinator = cluster.url("coordinator-1").replaceFirst(".*//", "");
         try (CuratorFramework old = CuratorFrameworkFactory.newClient(coordinator, new RetryOneTime(100))) {
             old.start();
@@ -148,11 +188,36 @@ class KeptBucketIT {
         newer.objects().get(Keys.CATALOG)[3] = Formats.CURRENT + 1;
         replaceBucket(newer);
         var node = cluster.launcher().launch("node-1");
-        eventually(() -> assertThat(node.logTail(3)).contains("has format version 3", "upgrade this node"));
+        eventually(() -> assertThat(node.logTail(3)).contains("has format version " + (Formats.CURRENT + 1), "upgrade this node"));
         eventually(() -> assertThat(node.process()).isEmpty());
         try (S3BlobStore store = store()) {
             assertThat(KeptBucket.download(store)).usingRecursiveComparison().isEqualTo(newer);
         }
+    }
+
+    /** Returns the report. */
+    private String assertNoDamage() {
+        String report = Script.run("verify", "--cluster", cluster.directory().toString())
+                .succeeded()
+                .output();
+        assertThat(report).contains("No damage");
+        return report;
+    }
+
+    private void restoreMondayAs(String name) {
+        cluster.call(
+                        "POST",
+                        "/_snapshot/bucket/monday/_restore?wait_for_completion=true",
+                        "{\"rename_pattern\": \"items\", \"rename_replacement\": \"%s\"}".formatted(name))
+                .ok();
+        cluster.awaitGreen();
+    }
+
+    private long sumOfPrices(String index) {
+        return cluster.call("POST", "/" + index + "/_search", "{\"aggs\": {\"all\": {\"sum\": {\"field\": \"price\"}}}}")
+                .ok()
+                .at("/aggregations/all/value")
+                .asLong();
     }
 
     private void replaceBucket(KeptBucket bucket) {
