@@ -188,7 +188,8 @@ class KeptBucketIT {
         newer.objects().get(Keys.CATALOG)[3] = Formats.CURRENT + 1;
         replaceBucket(newer);
         var node = cluster.launcher().launch("node-1");
-        eventually(() -> assertThat(node.logTail(3)).contains("has format version " + (Formats.CURRENT + 1), "upgrade this node"));
+        eventually(() -> assertThat(node.logTail(3))
+                .contains("has format version " + (Formats.CURRENT + 1), "upgrade this node"));
         eventually(() -> assertThat(node.process()).isEmpty());
         try (S3BlobStore store = store()) {
             assertThat(KeptBucket.download(store)).usingRecursiveComparison().isEqualTo(newer);
@@ -214,7 +215,8 @@ class KeptBucketIT {
     }
 
     private long sumOfPrices(String index) {
-        return cluster.call("POST", "/" + index + "/_search", "{\"aggs\": {\"all\": {\"sum\": {\"field\": \"price\"}}}}")
+        return cluster.call(
+                        "POST", "/" + index + "/_search", "{\"aggs\": {\"all\": {\"sum\": {\"field\": \"price\"}}}}")
                 .ok()
                 .at("/aggregations/all/value")
                 .asLong();

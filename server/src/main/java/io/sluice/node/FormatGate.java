@@ -20,16 +20,25 @@ record FormatGate(Fibers fibers, Supplier<Optional<Map<String, Integer>>> announ
     /** Twice the time for which the coordinator still lists a node that was killed. */
     private static final long PATIENCE_MILLIS = 8_000;
 
+    /** A coordinator that has just started lists nobody, and running nodes take this long at most to return to it. */
+    private static final long RETURN_MILLIS = 15_000;
+
     private static final long POLL_MILLIS = 500;
     private static final int POLLS_PER_WARNING = 20;
 
     /** Throws if an older node is running. Only a bucket that such a node may be using is worth waiting for the coordinator. */
     void pass(boolean bucketIsInUse) {
         long deadline = fibers.millis() + PATIENCE_MILLIS;
+        long clearSince = fibers.millis();
+        if (bucketIsInUse) LOG.info("the bucket is upgraded once no older node has run for {} ms", RETURN_MILLIS);
         for (int polls = 0; ; polls++) {
             Optional<List<String>> older = fibers.call(announced::get).map(FormatGate::older);
-            if (older.map(List::isEmpty).orElse(!bucketIsInUse)) return;
-            if (older.isEmpty()) {
+            boolean clear = older.map(List::isEmpty).orElse(!bucketIsInUse);
+            if (!clear) clearSince = fibers.millis();
+            if (clear) {
+                if (!bucketIsInUse || fibers.millis() - clearSince >= RETURN_MILLIS) return;
+                deadline = fibers.millis() + PATIENCE_MILLIS;
+            } else if (older.isEmpty()) {
                 if (polls % POLLS_PER_WARNING == 0)
                     LOG.warn(
                             "waiting for the coordinator, to see that no older node is running before the bucket is upgraded");

@@ -20,11 +20,11 @@ class KeptFormatsTest {
         assertKept(bucket.manifests().stream().map(Manifest::readerState), ReaderState::decode, ReaderState::encode);
     }
 
-    /** Or a node of that release could take part in a bucket whose rules it does not know. */
+    /** Or a node of an earlier release could take part in a bucket whose rules it does not know. */
     @Test
-    void everyObjectIsWrittenInAVersionThatTheReleaseRefuses() {
+    void everyObjectIsWrittenInAVersionThatEarlierReleasesRefuse() {
         for (Envelope kind : Envelope.values())
-            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(2);
+            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(3);
     }
 
     private static <T> void assertKept(

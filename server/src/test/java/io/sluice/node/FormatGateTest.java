@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import static io.sluice.binary.Formats.CURRENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +18,7 @@ final class FormatGateTest {
 
     @Test
     void anOlderNodeThatKeepsRunningIsNamed() {
-        announced = Optional.of(Map.of("old", 1, "same", 2, "newer", 3));
+        announced = Optional.of(Map.of("old", CURRENT - 1, "same", CURRENT, "newer", CURRENT + 1));
         CompletableFuture<Void> passed = pass(true);
         world.runFor(20_000);
         assertThat(passed).isDone();
@@ -31,9 +32,32 @@ final class FormatGateTest {
         announced = Optional.of(Map.of("killed", 1));
         world.runFor(4_000);
         assertThat(passed).isNotDone();
-        announced = Optional.of(Map.of("same", 2));
-        world.runFor(1_000);
+        announced = Optional.of(Map.of("same", CURRENT));
+        world.runFor(16_000);
         assertThat(passed).isCompleted();
+    }
+
+    @Test
+    void anOlderNodeHasTimeToReturnToACoordinatorThatHasJustStarted() {
+        CompletableFuture<Void> passed = pass(true);
+        world.runFor(60_000);
+        announced = Optional.of(Map.of());
+        world.runFor(10_000);
+        announced = Optional.of(Map.of("old", CURRENT - 1));
+        world.runFor(10_000);
+        assertThat(passed).isCompletedExceptionally();
+    }
+
+    @Test
+    void aCoordinatorThatStartsAgainMeanwhileGivesThemThatTimeAgain() {
+        announced = Optional.of(Map.of());
+        CompletableFuture<Void> passed = pass(true);
+        world.runFor(10_000);
+        announced = Optional.empty();
+        world.runFor(10_000);
+        announced = Optional.of(Map.of());
+        world.runFor(10_000);
+        assertThat(passed).isNotDone();
     }
 
     @Test
