@@ -103,6 +103,12 @@
       <version>1.1.10.12</version>
     </dependency>
     <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <!-- The newest that runs on ZooKeeper's version of Commons IO. -->
+      <version>1.27.1</version>
+    </dependency>
+    <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
       <version>3.3.1</version>

@@ -22,11 +22,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--nodes=1");
+
+    private static final String FOUR_SHARDS = "{\"settings\": {\"number_of_shards\": 4, \"number_of_replicas\": 0}}";
 
     @TempDir
     Path folder;
@@ -273,6 +276,112 @@ class LoadIT {
                     .succeeded();
             assertLines("tenants", Map.of("1", 1));
         }
+    }
+
+    @Test
+    void aDamagedLaterMemberOfAGzipFileIsAnError() throws IOException {
+        for (byte[] rest : List.of(Arrays.copyOf(gzip(new byte[1]), 5), "{}\n".getBytes(StandardCharsets.UTF_8))) {
+            ByteArrayOutputStream input = new ByteArrayOutputStream();
+            input.writeBytes(gzip("{}\n{}\n".getBytes(StandardCharsets.UTF_8)));
+            input.writeBytes(rest);
+            assertThat(load("members", input.toByteArray()).failure()).contains("cannot read the input");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            doubled; routing=ann&version=9&version_type=external; --version-field=v; bob; 6
+            kept; routing=ann; --keep-existing; bob; 5
+            overwritten; routing=ann&version=5&version_type=external; --version-field=v; ann; 5
+            """)
+    void aSkippedLineLetsNoStaleOneIn(String index, String feed, String option, String seller, int version)
+            throws IOException {
+        create(index, FOUR_SHARDS);
+        CLUSTER.call("PUT", "/" + index + "/_doc/1?refresh&" + feed, "{\"line\": 0}")
+                .ok();
+        loadRouted(index, line(1, "ann", 5) + line(2, seller, version), option);
+        assertLines(index, Map.of("1", 0));
+    }
+
+    @Test
+    void twoExportedDocumentsWithOneIdAreNamedThoughTheFirstIsSkipped() throws IOException {
+        create("twins", FOUR_SHARDS);
+        CLUSTER.call("PUT", "/twins/_doc/1?routing=bob", "{}").ok();
+        String hits = """
+                {"_id": "1", "_routing": "ann", "_source": {}}
+                {"_id": "1", "_routing": "bob", "_source": {}}
+                """;
+        Script run = load("twins", hits.getBytes(StandardCharsets.UTF_8));
+        assertThat(run.exitCode()).as(run.output()).isEqualTo(3);
+        assertThat(run.output()).contains("line 2: the id [1]");
+    }
+
+    @Test
+    void halfASurrogatePairIsNoId() throws IOException {
+        Script run = load("halves", "{\"id\": \"mug\\ud83d\"}".getBytes(StandardCharsets.UTF_8), "--id-field=id");
+        assertThat(run.output()).contains("line 1: the field [id] has an unpaired surrogate", "0 loaded, 1 rejected");
+    }
+
+    @Test
+    void aSkippedLineRevivesNothing() throws IOException {
+        create("revived", FOUR_SHARDS);
+        CLUSTER.call("DELETE", "/revived/_doc/1?routing=ann&version=5&version_type=external", "");
+        loadRouted("revived", line(1, "ann", 5) + line(2, "ann", 5) + line(3, "bob", 5), "--version-field=v");
+        assertLines("revived", Map.of());
+    }
+
+    @Test
+    void aLoadThatIsRunAgainGoesOnFromItsOwnLines() throws IOException {
+        create("resumed", FOUR_SHARDS);
+        String start = line(1, "ann", 5) + line(2, "ann", 5);
+        loadRouted("resumed", start, "--version-field=v");
+        loadRouted("resumed", start + line(3, "bob", 5), "--version-field=v");
+        assertLines("resumed", Map.of("1", 3));
+    }
+
+    @Test
+    void anAliasWithARoutingKeyReplacesOnlyTheDocumentsThatItShows() throws IOException {
+        create("stalls", """
+            {"settings": {"number_of_shards": 4, "number_of_replicas": 0},
+             "aliases": {"ann": {"index_routing": "ann", "filter": {"term": {"mine": true}}}}}""");
+        CLUSTER.call("PUT", "/stalls/_doc/1?routing=bob", "{\"line\": 0, \"mine\": true}")
+                .ok();
+        CLUSTER.call("PUT", "/stalls/_doc/2?routing=bob", "{\"line\": 0, \"mine\": false}")
+                .ok();
+        load(
+                        "ann",
+                        "{\"id\": 1, \"line\": 1}\n{\"id\": 2, \"line\": 2}".getBytes(StandardCharsets.UTF_8),
+                        "--id-field=id")
+                .succeeded();
+        assertThat(CLUSTER.get("/stalls/_search").ok().findValuesAsText("line"))
+                .containsExactlyInAnyOrder("1", "0", "2");
+    }
+
+    @Test
+    void theDeepestDocumentIsExportedAndLoaded() throws IOException {
+        String mappings = "{\"mappings\": {\"dynamic\": false}, \"settings\": {\"number_of_replicas\": 0}}";
+        create("deep", mappings);
+        create("deep-copy", mappings);
+        String source = "{\"a\":".repeat(100) + 1 + "}".repeat(100);
+        CLUSTER.call("PUT", "/deep/_doc/1", source).ok();
+        Path file = folder.resolve("export");
+        Script.run("export", "deep", file.toString(), "--url", CLUSTER.url()).succeeded();
+        load("deep-copy", Files.readAllBytes(file)).succeeded();
+        assertThat(CLUSTER.get("/deep-copy/_source/1").body()).isEqualTo(source);
+    }
+
+    private static void create(String index, String body) {
+        CLUSTER.call("PUT", "/" + index, body).ok();
+    }
+
+    private static String line(int number, String seller, int version) {
+        return "{\"id\": 1, \"line\": %d, \"seller\": \"%s\", \"v\": %d}\n".formatted(number, seller, version);
+    }
+
+    private void loadRouted(String index, String lines, String option) throws IOException {
+        load(index, lines.getBytes(StandardCharsets.UTF_8), "--id-field=id", "--routing-field=seller", option)
+                .succeeded();
+        CLUSTER.call("POST", "/" + index + "/_refresh", "").ok();
     }
 
     private static void assertLines(String index, Map<String, Integer> expected) {

@@ -139,7 +139,8 @@ public final class Client {
         return Reply.failure(sent ? afterSending : beforeSending, endpoint + ": " + reason);
     }
 
-    private Endpoint any() {
+    /** One that is up, if any is. */
+    public Endpoint any() {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         Endpoint chosen = endpoints.get(random.nextInt(endpoints.size()));
         if (chosen.up) return chosen;

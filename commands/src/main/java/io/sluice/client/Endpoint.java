@@ -4,7 +4,7 @@ import io.sluice.option.Arguments.MistakeException;
 import java.net.URI;
 import java.util.List;
 
-/** One server. {@link Topology} keeps its health current. */
+/** One server. {@link Topology} or {@link Liveness} keeps its health current. */
 public final class Endpoint {
     final String host;
     final int port;

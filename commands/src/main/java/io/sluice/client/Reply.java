@@ -19,6 +19,15 @@ public record Reply(int status, byte[] body) {
         return new Reply(status, cause.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** For a request whose answer is no longer waited for. */
+    public static Reply silence(Endpoint endpoint) {
+        return failure(TIMED_OUT, endpoint + " does not answer");
+    }
+
+    public boolean timedOut() {
+        return status == TIMED_OUT;
+    }
+
     public boolean ok() {
         return status >= 200 && status < 300;
     }

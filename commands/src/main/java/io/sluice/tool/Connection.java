@@ -2,6 +2,7 @@ package io.sluice.tool;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.client.Client;
+import io.sluice.client.Liveness;
 import io.sluice.client.NodeOptions;
 import io.sluice.client.Reply;
 import io.sluice.client.Request;
@@ -11,20 +12,21 @@ import io.vertx.core.VertxOptions;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 
 /** A command's way into a cluster. Opening it fails at once if no node answers or the password is wrong. */
-public record Connection(Vertx vertx, Client client) implements AutoCloseable {
+public record Connection(Vertx vertx, Client client, Liveness liveness) implements AutoCloseable {
     public static Connection open(NodeOptions options) throws IOException {
         Vertx vertx = Vertxes.start(new VertxOptions().setEventLoopPoolSize(2));
         try {
             Client client = new Client(vertx, options.nodes(), options.access());
-            Reply reply = client.call(Request.get("/").within(Duration.ofSeconds(10)));
+            Liveness liveness = new Liveness(vertx, client);
+            Reply reply = liveness.start();
+            if (!reply.ok()) liveness.stop();
             if (reply.status() == 401)
                 throw new IOException(
                         "the cluster wants a valid password: give --user with $SLUICE_PASSWORD, or --security");
             if (!reply.ok()) throw new IOException("no answer from " + reply.summary());
-            return new Connection(vertx, client);
+            return new Connection(vertx, client, liveness);
         } catch (IOException | RuntimeException e) {
             vertx.close();
             throw e;
@@ -55,6 +57,7 @@ public record Connection(Vertx vertx, Client client) implements AutoCloseable {
 
     @Override
     public void close() {
+        liveness.stop();
         vertx.close().await();
     }
 }

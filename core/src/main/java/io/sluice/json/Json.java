@@ -16,15 +16,22 @@ import java.io.UncheckedIOException;
 public final class Json {
     public static final int MAX_NESTING = 100;
 
-    public static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
-                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxNestingDepth(MAX_NESTING)
-                            .build())
-                    .build())
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    public static final ObjectMapper MAPPER = mapper(MAX_NESTING);
+
+    /** For answers and exported hits, which have a few levels of their own around a document of any depth. */
+    public static final ObjectMapper AROUND_DOCUMENTS = mapper(StreamReadConstraints.DEFAULT_MAX_DEPTH);
 
     private Json() {}
+
+    private static ObjectMapper mapper(int maxNesting) {
+        return new ObjectMapper(JsonFactory.builder()
+                        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                        .streamReadConstraints(StreamReadConstraints.builder()
+                                .maxNestingDepth(maxNesting)
+                                .build())
+                        .build())
+                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    }
 
     public static ObjectNode object() {
         return MAPPER.createObjectNode();

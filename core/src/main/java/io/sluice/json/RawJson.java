@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sluice.error.SluiceException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -83,9 +84,14 @@ public final class RawJson {
 
     /** An object's members in order, in a map that the caller may change. What is malformed becomes a 400. */
     public Map<String, RawJson> members() {
+        return members(Json.MAPPER);
+    }
+
+    /** The same, within the limits of that mapper. */
+    public Map<String, RawJson> members(ObjectMapper limits) {
         if (!isObject()) throw SluiceException.parsing("expected a JSON object");
         Map<String, RawJson> members = new LinkedHashMap<>();
-        split(members::put);
+        split(limits, members::put);
         return members;
     }
 
@@ -130,9 +136,13 @@ public final class RawJson {
     }
 
     public List<RawJson> elements() {
+        return elements(Json.MAPPER);
+    }
+
+    public List<RawJson> elements(ObjectMapper limits) {
         if (!isArray()) throw SluiceException.parsing("expected a JSON array");
         List<RawJson> elements = new ArrayList<>();
-        split((_, value) -> elements.add(value));
+        split(limits, (_, value) -> elements.add(value));
         return elements;
     }
 
@@ -154,8 +164,8 @@ public final class RawJson {
         return new String(bytes, start, length(), StandardCharsets.UTF_8);
     }
 
-    private void split(BiConsumer<String, RawJson> parts) {
-        try (JsonParser parser = Json.MAPPER.createParser(bytes, start, length())) {
+    private void split(ObjectMapper limits, BiConsumer<String, RawJson> parts) {
+        try (JsonParser parser = limits.createParser(bytes, start, length())) {
             parser.nextToken();
             for (JsonToken token = parser.nextValue(); !token.isStructEnd(); token = parser.nextValue()) {
                 String name = parser.currentName();

@@ -1,16 +1,11 @@
 package io.sluice.rest;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
+import io.sluice.json.ExactTree;
 import io.sluice.json.JsonSize;
 import io.sluice.memory.MemoryClaim;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -21,12 +16,6 @@ import java.util.stream.Stream;
 record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath) {
     static final Presentation PLAIN = new Presentation(false, false, List.of());
     static final Set<String> PARAMS = Set.of("pretty", "human", "error_trace", "filter_path", "format");
-
-    /** Keeps every digit of a document's numbers, and has room for a deepest document inside an answer. */
-    private static final ObjectMapper EXACT = JsonMapper.builder()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build();
 
     static Presentation of(RestRequest request) {
         request.flag("human", false);
@@ -43,15 +32,11 @@ record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath)
         long bytes = memoryFor(JsonSize.of(response.body()));
         if (!route.changes()) memory.add(bytes);
         else if (!memory.tryAdd(bytes)) return response;
-        try {
-            JsonNode tree = EXACT.readTree(response.body());
-            if (itemTraces) addItemTraces(tree);
-            return write(response.status(), new FilterPath(filterPath).apply(tree))
-                    .withLastCheck(response.lastCheck())
-                    .withItems(response.itemStatuses());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        JsonNode tree = ExactTree.of(response.body());
+        if (itemTraces) addItemTraces(tree);
+        return write(response.status(), new FilterPath(filterPath).apply(tree))
+                .withLastCheck(response.lastCheck())
+                .withItems(response.itemStatuses());
     }
 
     /** The tree, and its text as characters, as a string and as bytes. */

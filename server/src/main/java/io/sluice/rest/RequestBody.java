@@ -1,6 +1,7 @@
 package io.sluice.rest;
 
 import io.sluice.error.SluiceException;
+import io.sluice.http.Gzip;
 import io.sluice.memory.MemoryClaim;
 import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayInputStream;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one request's body within the node's budget, and decodes it. One thread at a time may use it. */
@@ -119,7 +119,7 @@ final class RequestBody {
     }
 
     private byte[] inflate(byte[] compressed) {
-        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+        try (InputStream in = Gzip.inflating(new ByteArrayInputStream(compressed))) {
             for (byte[] block = in.readNBytes(BLOCK_BYTES); block.length > 0; block = in.readNBytes(BLOCK_BYTES)) {
                 append(Buffer.buffer(block));
             }

@@ -210,6 +210,17 @@ class RestServerTest {
     }
 
     @Test
+    void everyMemberOfAGzippedBodyMustBeWhole() throws Exception {
+        byte[] first = gzip("{\"a\":");
+        byte[] second = gzip("1}");
+        byte[] both = Arrays.copyOf(first, first.length + second.length);
+        System.arraycopy(second, 0, both, first.length, second.length);
+        assertThat(json(send(gzipped(both))).path("body").asText()).isEqualTo("{\"a\":1}");
+        for (int length = first.length + 1; length < both.length; length++)
+            assertThat(send(gzipped(Arrays.copyOf(both, length))).body()).contains("not valid gzip");
+    }
+
+    @Test
     void anAnswerIsGzippedOnRequest() throws Exception {
         byte[] answer = HTTP.send(
                         request("POST", "/items/_search", "{\"a\":1}")
@@ -354,6 +365,16 @@ class RestServerTest {
         assertThat(send(request("POST", "/items/_search?filter_path=" + filter, answer))
                         .body())
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1e-9999999999", "1E5", "-0.0", "123456789012345678901234567890"})
+    void aReshapedAnswerKeepsItsNumbersAsTheyAreWritten(String number) throws Exception {
+        String answer = "{\"n\":" + number + "}";
+        assertThat(send(request("POST", "/items/_search?filter_path=n", answer)).body())
+                .isEqualTo(answer);
+        assertThat(send(request("POST", "/items/_search?pretty", answer)).body())
+                .isEqualToIgnoringWhitespace(answer);
     }
 
     @Test

@@ -49,19 +49,19 @@ final class Scroll implements AutoCloseable {
     List<Map<String, RawJson>> next() throws IOException, InterruptedException {
         Reply reply = id == null ? client.callPatiently(opening) : nextPage(id);
         if (!reply.ok()) throw new IOException(Connection.explain(reply));
-        Map<String, RawJson> answer = RawJson.of(reply.body()).members();
-        Map<String, RawJson> hits = member(answer, "hits").members();
+        Map<String, RawJson> answer = RawJson.of(reply.body()).members(Json.AROUND_DOCUMENTS);
+        Map<String, RawJson> hits = member(answer, "hits").members(Json.AROUND_DOCUMENTS);
         if (id == null) total = member(hits, "total").tree().path("value").asLong();
         id = member(answer, "_scroll_id").tree().asText();
         JsonNode shards = member(answer, "_shards").tree();
         if (member(answer, "timed_out").tree().asBoolean()
                 || shards.path("successful").asInt() < shards.path("total").asInt())
             throw new IOException("some shards did not answer: " + shards);
-        List<RawJson> page = member(hits, "hits").elements();
+        List<RawJson> page = member(hits, "hits").elements(Json.AROUND_DOCUMENTS);
         given += page.size();
         if (page.isEmpty() && given != total)
             throw new IOException("the scroll gave " + given + " of " + total + " documents");
-        return page.stream().map(RawJson::members).toList();
+        return page.stream().map(hit -> hit.members(Json.AROUND_DOCUMENTS)).toList();
     }
 
     /** Each request moves the scroll on, so one whose answer was lost is never sent again. */

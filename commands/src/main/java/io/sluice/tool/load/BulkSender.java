@@ -10,18 +10,28 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Sends actions until each is done or refused for good. Every action names its id, so a resend is harmless. */
-record BulkSender(Function<Request, Reply> cluster, String index, Duration patience, Tally tally) {
+/** Sends actions until each is done or refused for good. Every action names its id, so a resend doubles nothing. */
+record BulkSender(Cluster cluster, String index, Duration patience, Tally tally, Doubts doubts) {
     private static final long FIRST_PAUSE_MILLIS = 100;
     private static final long MAX_PAUSE_MILLIS = 5_000;
 
-    /** What a bulk is given for one line of the input. */
-    record Action(long line, String text) {}
+    interface Cluster {
+        Reply read(Request request);
+
+        Tries.Try write(Request bulk) throws InterruptedException;
+    }
+
+    /**
+     * What a bulk is given for one line of the input.
+     *
+     * @param id null if the load made it up, so that nothing else writes to it
+     */
+    record Action(long line, @Nullable String id, String text) {}
 
     /**
      * @param index the one that took it, which an alias does not tell
@@ -37,13 +47,16 @@ record BulkSender(Function<Request, Reply> cluster, String index, Duration patie
     Map<Long, Result> send(List<Action> batch) throws IOException, InterruptedException {
         Map<Long, Result> results = new HashMap<>();
         List<Action> left = batch;
+        doubts.awaitThoseOn(batch);
         for (Retries retries = new Retries(); !left.isEmpty(); ) {
-            String reason = attempt(left, results);
+            Tries.Try attempt = cluster.write(bulkOf(left));
+            String reason = collect(left, attempt.reply(), results);
             List<Action> sent = left;
             left = sent.stream()
                     .filter(action -> !results.containsKey(action.line()))
                     .toList();
             if (left.isEmpty()) break;
+            doubts.add(left, attempt.end().get());
             tally.retried.add(left.size());
             retries = retries.pause(
                     left.size() < sent.size(), patience, left.getFirst().line(), reason);
@@ -54,13 +67,24 @@ record BulkSender(Function<Request, Reply> cluster, String index, Duration patie
     /** The answer to a request that only reads, made for the sake of a line. */
     JsonNode read(long line, Request request) throws IOException, InterruptedException {
         for (Retries retries = new Retries(); ; ) {
-            Reply reply = cluster.apply(request);
+            Reply reply = cluster.read(request);
             if (!reply.ok() && !reply.mayPass()) throw new IOException(Connection.explain(reply));
-            JsonNode failure = reply.ok() ? reply.json().findValue("error") : null;
-            if (reply.ok() && failure == null) return reply.json();
+            JsonNode answer = reply.ok() ? reply.json() : null;
+            JsonNode failure = answer == null ? null : firstFailure(answer);
+            if (answer != null && failure == null) return answer;
             retries = retries.pause(
                     false, patience, line, failure == null ? Connection.explain(reply) : describe(failure));
         }
+    }
+
+    /** A document's own field may have the name of an error, so only their places are looked at. */
+    private static @Nullable JsonNode firstFailure(JsonNode answer) {
+        return answer.path("docs")
+                .valueStream()
+                .map(doc -> doc.get("error"))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private record Retries(Instant since, long pauseMillis) {
@@ -77,12 +101,15 @@ record BulkSender(Function<Request, Reply> cluster, String index, Duration patie
         }
     }
 
-    /** Adds the results that are final, and returns why the others are not. */
-    private String attempt(List<Action> actions, Map<Long, Result> results) throws IOException, InterruptedException {
+    private Request bulkOf(List<Action> actions) {
         String path =
                 "/" + Connection.segment(index) + "/_bulk?filter_path=items.*.status,items.*.error,items.*._index";
-        Reply reply = cluster.apply(
-                Request.of("POST", path, actions.stream().map(Action::text).collect(Collectors.joining())));
+        return Request.of("POST", path, actions.stream().map(Action::text).collect(Collectors.joining()));
+    }
+
+    /** Adds the results that are final, and returns why the others are not. */
+    private String collect(List<Action> actions, Reply reply, Map<Long, Result> results)
+            throws IOException, InterruptedException {
         if (reply.ok()) return sort(actions, reply.json().path("items"), results);
         if (reply.mayPass()) return Connection.explain(reply);
         if (reply.status() != 400 && reply.status() != 413) throw new IOException(Connection.explain(reply));

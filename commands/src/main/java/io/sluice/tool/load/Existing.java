@@ -17,11 +17,16 @@ import org.jspecify.annotations.Nullable;
  * leave a document with its id under another key. Any thread may call it.
  *
  * @param index null if no such document can exist
+ * @param searched where to look for them. An alias with a routing key owns only the documents that it shows.
  * @param routed whether any of them has a routing key
+ * @param aliasKey the routing key that an alias gives to every line
  */
-record Existing(@Nullable String index, boolean routed) {
+record Existing(
+        @Nullable String index,
+        String searched,
+        boolean routed,
+        @Nullable String aliasKey) {
     private static final int IDS_PER_SEARCH = 1_000;
-    private static final Existing NONE = new Existing(null, false);
 
     /** Where a document is, and which version it has. */
     record Stored(@Nullable String routing, long version) {}
@@ -32,15 +37,25 @@ record Existing(@Nullable String index, boolean routed) {
         for (Map.Entry<String, JsonNode> index : indices.properties()) {
             JsonNode alias = index.getValue().path("aliases").path(name);
             if (indices.size() > 1 && !alias.path("is_write_index").asBoolean()) continue;
-            if (alias.has("index_routing")
-                    || index.getValue().at("/settings/index/number_of_shards").asInt() == 1) return NONE;
+            String aliasKey = alias.path("index_routing").textValue();
+            Existing none = new Existing(null, index.getKey(), false, aliasKey);
+            if (index.getValue().at("/settings/index/number_of_shards").asInt() == 1) return none;
             String path = "/" + Connection.segment(index.getKey());
             connection.call("POST", path + "/_refresh");
-            if (connection.call("GET", path + "/_count").path("count").asLong() == 0) return NONE;
+            if (connection.call("GET", path + "/_count").path("count").asLong() == 0) return none;
             JsonNode routed = connection.call("GET", path + "/_count?q=_exists_:_routing");
-            return new Existing(index.getKey(), routed.path("count").asLong() > 0);
+            return new Existing(
+                    index.getKey(),
+                    aliasKey == null ? index.getKey() : name,
+                    routed.path("count").asLong() > 0,
+                    aliasKey);
         }
-        return NONE;
+        return new Existing(null, name, false, null);
+    }
+
+    /** With the routing key that it will be stored under. */
+    Item placed(Item item) {
+        return aliasKey == null || item.routing() != null ? item : item.withRouting(aliasKey);
     }
 
     /** By id. It leaves out the items that can only be where their own write looks. */
@@ -52,7 +67,8 @@ record Existing(@Nullable String index, boolean routed) {
                 .toList();
         for (int from = 0; from < wanted.size(); from += IDS_PER_SEARCH) {
             List<Item> some = wanted.subList(from, Math.min(wanted.size(), from + IDS_PER_SEARCH));
-            for (JsonNode hit : search(index, some, sender)) {
+            for (JsonNode hit : search(searched, some, sender)) {
+                if (!hit.path("_index").asText().equals(index)) continue;
                 found.computeIfAbsent(hit.path("_id").asText(), _ -> new ArrayList<>())
                         .add(new Stored(
                                 hit.path("_routing").textValue(),

@@ -23,6 +23,15 @@ record Item(
 
     static final long NO_ORIGIN = 0;
 
+    Item withRouting(String key) {
+        return new Item(line, id, idKind, key, version, origin, source);
+    }
+
+    /** The version, or the lowest if it has none. */
+    long rank() {
+        return version == null ? LOWEST_VERSION : version;
+    }
+
     enum IdKind {
         /** No other line or document has it. */
         MADE_UP,

@@ -140,7 +140,7 @@ final class ItemParser {
             throw new BadLineException("the field [" + name + "] is not a JSON object");
         RawJson value = RawJson.of(line.getBytes(StandardCharsets.UTF_8));
         for (String step : steps(document, name))
-            value = Objects.requireNonNull(value.members().get(step));
+            value = Objects.requireNonNull(value.members(Json.AROUND_DOCUMENTS).get(step));
         return value.toString();
     }
 
@@ -161,7 +161,7 @@ final class ItemParser {
         if (!text.startsWith("{"))
             throw new BadLineException("not a JSON object; each line must hold one whole document");
         try {
-            return Json.MAPPER.readTree(text);
+            return Json.AROUND_DOCUMENTS.readTree(text);
         } catch (JacksonException e) {
             throw new BadLineException("not one JSON object: " + Json.complaint(e));
         }
@@ -169,6 +169,9 @@ final class ItemParser {
 
     private static String key(JsonNode document, String name) throws BadLineException {
         JsonNode value = field(document, name);
+        // It would be sent as "?", and so name another document.
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(value.asText()))
+            throw new BadLineException("the field [" + name + "] has an unpaired surrogate");
         if (value.isIntegralNumber() || (value.isTextual() && !value.asText().isEmpty())) return value.asText();
         throw new BadLineException("the field [" + name + "] must be a whole number or a string that is not empty");
     }

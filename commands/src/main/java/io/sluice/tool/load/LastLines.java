@@ -1,22 +1,24 @@
 package io.sluice.tool.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.client.Request;
 import io.sluice.json.Json;
 import io.sluice.tool.load.BulkSender.Action;
 import io.sluice.tool.load.BulkSender.Result;
+import io.sluice.tool.load.Documents.Place;
 import io.sluice.tool.load.Existing.Stored;
+import io.sluice.tool.load.Moves.Move;
 import io.sluice.tool.load.SeenIds.Seen;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +31,17 @@ final class LastLines implements Closeable {
     private final Tally tally;
     private @Nullable SeenIds seen;
 
-    /** A line, and a document that has its id under another key. */
-    private record Move(Item item, Stored earlier, String index) {}
+    /** What has become of the id of one line so far. */
+    private static final class Past {
+        /** The last earlier line that counted, with the key under which it, or what it yielded to, is stored. */
+        @Nullable
+        Seen line;
+
+        /** Whether the index holds that line, so that a tie is one between lines of the input. */
+        boolean holdsLine;
+
+        final List<Stored> documents = new ArrayList<>();
+    }
 
     LastLines(BulkSender sender, Existing existing) {
         this.sender = sender;
@@ -40,43 +51,120 @@ final class LastLines implements Closeable {
 
     /** No two of the items have one id. Returns those that were loaded. */
     List<Item> load(List<Item> batch) throws IOException, InterruptedException {
-        Map<String, Seen> earlierLines = new HashMap<>();
-        for (Item item : batch) {
-            Seen before = item.idKind() == Item.IdKind.TRACKED ? seen().get(item.id()) : null;
-            if (before != null) earlierLines.put(item.id(), before);
-        }
-        Map<String, List<Stored>> stored = existing.find(
-                batch.stream()
-                        .filter(item -> !earlierLines.containsKey(item.id()))
-                        .toList(),
-                sender);
-        earlierLines.forEach((id, line) -> stored.put(id, List.of(new Stored(line.routing(), line.version()))));
+        Map<Item, Past> pasts = pastsOf(batch.stream().map(existing::placed).toList());
         List<Action> actions = new ArrayList<>();
-        for (Item item : batch) {
-            Seen before = earlierLines.get(item.id());
-            if (before != null && before.origin() != item.origin()) rejectAsAnother(item);
-            else if (before != null
-                    ? versionOf(item) < before.version()
-                    : yields(item, stored.getOrDefault(item.id(), List.of()))) tally.skipped.increment();
-            else actions.add(index(item, before));
+        for (Map.Entry<Item, Past> entry : pasts.entrySet()) {
+            Action action = decide(entry.getKey(), entry.getValue());
+            if (action != null) actions.add(action);
         }
         Map<Long, Result> results = sender.send(actions);
         List<Item> loaded = new ArrayList<>();
         List<Move> moves = new ArrayList<>();
-        for (Item item : batch) {
+        for (Map.Entry<Item, Past> entry : pasts.entrySet()) {
+            Item item = entry.getKey();
             Result result = results.get(item.line());
             if (result == null || !count(item, result)) continue;
             if (result.refusal() == null) loaded.add(item);
-            // A skipped line counts too, since an earlier run may have loaded it and then stopped.
-            if (item.idKind() == Item.IdKind.TRACKED)
-                seen().put(item.id(), new Seen(item.routing(), versionOf(item), item.origin()));
-            for (Stored earlier : stored.getOrDefault(item.id(), List.of())) {
+            remember(item, item.routing(), result.refusal() == null);
+            for (Stored earlier : entry.getValue().documents) {
                 if (!Objects.equals(earlier.routing(), item.routing()))
                     moves.add(new Move(item, earlier, result.index()));
             }
         }
-        if (!moves.isEmpty()) deleteLeftBehind(moves);
+        for (Move overtaken : new Moves(sender).deleteLeftBehind(moves)) {
+            if (loaded.remove(overtaken.item())) withdraw(overtaken);
+        }
         return loaded;
+    }
+
+    /** Null for a line that is not to be sent, which is counted here. */
+    private @Nullable Action decide(Item item, Past past) throws IOException {
+        Seen before = past.line;
+        if (before != null && before.origin() != item.origin()) {
+            rejectAsAnother(item);
+            return null;
+        }
+        if (before == null || item.rank() >= before.version()) {
+            if (before != null && past.holdsLine) return Actions.index(item, item.rank() == before.version());
+            Stored newer = asNewAs(item, past.documents);
+            if (newer == null) return Actions.index(item, item.rank() == Item.LOWEST_VERSION);
+            remember(item, newer.routing(), false);
+        }
+        tally.skipped.increment();
+        return null;
+    }
+
+    private Map<Item, Past> pastsOf(List<Item> items) throws IOException, InterruptedException {
+        Map<Item, Past> pasts = new LinkedHashMap<>();
+        Map<Place, Seen> skipped = new HashMap<>();
+        for (Item item : items) {
+            Past past = new Past();
+            pasts.put(item, past);
+            Seen line = item.idKind() == Item.IdKind.TRACKED ? seen().get(item.id()) : null;
+            if (line == null) continue;
+            past.line = line;
+            past.holdsLine = line.skippedSource() == Seen.LOADED;
+            if (past.holdsLine) past.documents.add(new Stored(line.routing(), line.version()));
+            else skipped.put(new Place(item, existing.index(), line.routing()), line);
+        }
+        List<Place> places = List.copyOf(skipped.keySet());
+        List<Optional<JsonNode>> found = new Documents(sender).at(places, true);
+        for (int i = 0; i < places.size(); i++) {
+            Place place = places.get(i);
+            explainSkip(
+                    Objects.requireNonNull(pasts.get(place.item())),
+                    Objects.requireNonNull(skipped.get(place)),
+                    found.get(i).orElse(null));
+        }
+        addWhatTheIndexHad(pasts);
+        return pasts;
+    }
+
+    /** A line is skipped if an earlier try or run has loaded it, and also if somebody else has written or deleted its id. */
+    private static void explainSkip(Past past, Seen line, @Nullable JsonNode document) {
+        if (document == null) {
+            past.documents.add(new Stored(line.routing(), Math.max(line.version(), Item.LOWEST_VERSION + 1)));
+            return;
+        }
+        long version = document.path("_version").asLong();
+        past.documents.add(new Stored(document.path("_routing").textValue(), version));
+        past.holdsLine = version == line.version()
+                && Documents.hasKey(document, line.routing())
+                && hash(document.path("_source")) == line.skippedSource();
+    }
+
+    private void addWhatTheIndexHad(Map<Item, Past> pasts) throws IOException, InterruptedException {
+        List<Item> unknown = pasts.entrySet().stream()
+                .filter(entry -> !entry.getValue().holdsLine)
+                .map(Map.Entry::getKey)
+                .toList();
+        Map<String, List<Stored>> stored = existing.find(unknown, sender);
+        pasts.forEach((item, past) -> {
+            for (Stored document : stored.getOrDefault(item.id(), List.of())) {
+                if (past.documents.stream().noneMatch(known -> Objects.equals(known.routing(), document.routing())))
+                    past.documents.add(document);
+            }
+        });
+    }
+
+    private void withdraw(Move overtaken) throws IOException, InterruptedException {
+        new Moves(sender).withdraw(overtaken);
+        tally.loaded.decrement();
+        tally.skipped.increment();
+        remember(overtaken.item(), overtaken.earlier().routing(), false);
+    }
+
+    private void remember(Item item, @Nullable String routing, boolean loaded) throws IOException {
+        if (item.idKind() != Item.IdKind.TRACKED) return;
+        long skippedSource = loaded ? Seen.LOADED : hash(Json.AROUND_DOCUMENTS.readTree(item.source()));
+        seen().put(item.id(), new Seen(routing, item.rank(), item.origin(), skippedSource));
+    }
+
+    /** It is never {@link Seen#LOADED}. */
+    private static long hash(JsonNode source) {
+        return UUID.nameUUIDFromBytes(source.toString().getBytes(StandardCharsets.UTF_8))
+                        .getLeastSignificantBits()
+                | 1;
     }
 
     private void rejectAsAnother(Item item) {
@@ -88,17 +176,19 @@ final class LastLines implements Closeable {
     }
 
     /**
-     * Whether a document that the index had is as new as the line. If one has the line's own key, a run stopped before it could
+     * A document under another key that is as new as the line. If one has the line's own key, a run stopped before it could
      * delete the others, so a tie with those does not count.
      */
-    private static boolean yields(Item item, List<Stored> documents) {
-        if (item.version() == null) return false;
-        boolean winsTies = versionOf(item) == Item.LOWEST_VERSION
+    private static @Nullable Stored asNewAs(Item item, List<Stored> documents) {
+        if (item.version() == null) return null;
+        boolean winsTies = item.rank() == Item.LOWEST_VERSION
                 || documents.stream().anyMatch(document -> Objects.equals(document.routing(), item.routing()));
         return documents.stream()
                 .filter(document -> !Objects.equals(document.routing(), item.routing()))
-                .anyMatch(document ->
-                        document.version() > versionOf(item) || (document.version() == versionOf(item) && !winsTies));
+                .filter(document ->
+                        document.version() > item.rank() || (document.version() == item.rank() && !winsTies))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns whether the index now has this line or something later. */
@@ -112,69 +202,6 @@ final class LastLines implements Closeable {
             return false;
         }
         return true;
-    }
-
-    /** A tie is won only against a line of the input. Against a feed's write or delete, the line loses. */
-    private static Action index(Item item, @Nullable Seen before) {
-        Long version = item.version();
-        boolean winsTies = versionOf(item) == (before == null ? Item.LOWEST_VERSION : before.version());
-        return new Action(
-                item.line(), action("index", item.id(), item.routing(), version, winsTies) + item.source() + "\n");
-    }
-
-    /** Where both keys lead to one shard the new line has replaced the old, and a delete would take the new. So it looks first. */
-    private void deleteLeftBehind(List<Move> moves) throws IOException, InterruptedException {
-        ObjectNode body = Json.object();
-        for (Move move : moves) {
-            ObjectNode doc = body.withArrayProperty("docs")
-                    .addObject()
-                    .put("_index", move.index())
-                    .put("_id", move.item().id());
-            if (move.earlier().routing() != null)
-                doc.put("routing", move.earlier().routing());
-        }
-        JsonNode found = sender.read(
-                moves.getFirst().item().line(), Request.of("POST", "/_mget?_source=false", body.toString()));
-        List<Action> deletes = new ArrayList<>();
-        for (int i = 0; i < moves.size(); i++) {
-            JsonNode doc = found.path("docs").path(i);
-            Item item = moves.get(i).item();
-            Stored earlier = moves.get(i).earlier();
-            if (doc.path("found").asBoolean()
-                    && Objects.equals(doc.path("_routing").textValue(), earlier.routing())) {
-                Long version = item.version() == null ? null : earlier.version();
-                deletes.add(new Action(item.line(), action("delete", item.id(), earlier.routing(), version, true)));
-            }
-        }
-        delete(deletes);
-    }
-
-    /** Results come by line, so a line that has several deletes takes as many bulks. */
-    private void delete(List<Action> deletes) throws IOException, InterruptedException {
-        Set<Long> lines = new HashSet<>();
-        List<Action> now = new ArrayList<>();
-        List<Action> later = new ArrayList<>();
-        for (Action delete : deletes) (lines.add(delete.line()) ? now : later).add(delete);
-        sender.send(now).forEach((line, result) -> {
-            if (result.refusal() == null) tally.moved.increment();
-            else if (!result.isConflict())
-                tally.reject(line, "its id could not be deleted under an earlier routing key: " + result.refusal());
-        });
-        if (!later.isEmpty()) delete(later);
-    }
-
-    private static String action(
-            String verb, String id, @Nullable String routing, @Nullable Long version, boolean winsTies) {
-        ObjectNode action = Json.object();
-        ObjectNode options = action.putObject(verb).put("_id", id);
-        if (routing != null) options.put("routing", routing);
-        if (version != null)
-            options.put("version", version).put("version_type", winsTies ? "external_gte" : "external");
-        return action + "\n";
-    }
-
-    private static long versionOf(Item item) {
-        return Objects.requireNonNullElse(item.version(), Item.LOWEST_VERSION);
     }
 
     private SeenIds seen() throws IOException {

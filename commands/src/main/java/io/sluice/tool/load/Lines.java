@@ -1,7 +1,9 @@
 package io.sluice.tool.load;
 
+import io.sluice.http.Gzip;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
@@ -24,10 +26,13 @@ final class Lines {
 
     Lines(InputStream source) throws IOException {
         InputStream raw = new BufferedInputStream(source, BUFFER_BYTES);
-        in = firstTwoBytes(raw) == GZIPInputStream.GZIP_MAGIC
-                ? new BufferedInputStream(new GZIPInputStream(raw, BUFFER_BYTES))
-                : raw;
-        int mark = firstTwoBytes(in);
+        int mark;
+        try {
+            in = firstTwoBytes(raw) == GZIPInputStream.GZIP_MAGIC ? new BufferedInputStream(Gzip.inflating(raw)) : raw;
+            mark = firstTwoBytes(in);
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
         if (mark == 0xFEFF || mark == 0xFFFE)
             throw new IOException(
                     "the input is UTF-16, and JSON Lines is UTF-8. Convert it with 'iconv -f UTF-16 -t UTF-8'");
@@ -58,9 +63,14 @@ final class Lines {
         try {
             end = in.read(buffer);
         } catch (IOException e) {
-            throw new IOException("cannot read the input past line " + number, e);
+            throw unreadable(e);
         }
         return end > 0;
+    }
+
+    private IOException unreadable(IOException cause) {
+        String reason = cause instanceof EOFException ? "its end is missing" : cause.getMessage();
+        return new IOException("cannot read the input past line " + number + ": " + reason);
     }
 
     private static int firstTwoBytes(InputStream stream) throws IOException {

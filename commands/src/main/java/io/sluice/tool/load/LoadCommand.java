@@ -76,8 +76,10 @@ public final class LoadCommand implements Callable<Integer> {
                 Connection connection = Connection.open(servers)) {
             try (progress) {
                 NewFields newFields = new NewFields(UnmappedTargets.filledBy(mappings(connection)));
-                BulkSender sender = new BulkSender(connection.client()::call, index, patience, tally);
+                Doubts doubts = new Doubts(progress::report);
+                BulkSender sender = new BulkSender(new Tries(connection, patience), index, patience, tally, doubts);
                 load(in, sender, Existing.in(connection, index), newFields, progress);
+                doubts.awaitAll();
             } finally {
                 System.out.println(tally.summary());
             }

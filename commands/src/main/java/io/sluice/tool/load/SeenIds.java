@@ -18,15 +18,18 @@ import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routing key, version and origin of the last line for each id. An input can have more ids than the heap holds, so they are in a
+ * What is known of the last line for each id. An input can have more ids than the heap holds, so they are in a
  * hash table in a temporary file, by 127 bits of their SHA-256. One thread uses it at a time.
  */
 final class SeenIds implements Closeable {
-    private static final int LONGS_PER_SLOT = 5;
+    private static final int LONGS_PER_SLOT = 6;
     private static final long FIRST_SLOTS = 1 << 10;
     private static final long NO_ROUTING = -1;
 
-    record Seen(@Nullable String routing, long version, long origin) {}
+    /** @param skippedSource {@link #LOADED}, or a hash of the source of a line that the index turned down as not newer */
+    record Seen(@Nullable String routing, long version, long origin, long skippedSource) {
+        static final long LOADED = 0;
+    }
 
     private final MessageDigest digest;
     private final FileChannel routings = temporaryFile();
@@ -47,13 +50,18 @@ final class SeenIds implements Closeable {
         long slot = table.find(hash.getLong() | 1, hash.getLong());
         return table.get(slot, 0) == 0
                 ? null
-                : new Seen(readRouting(table.get(slot, 2)), table.get(slot, 3), table.get(slot, 4));
+                : new Seen(readRouting(table.get(slot, 2)), table.get(slot, 3), table.get(slot, 4), table.get(slot, 5));
     }
 
     void put(String id, Seen seen) throws IOException {
         ByteBuffer hash = hash(id);
-        if (table.put(hash.getLong() | 1, hash.getLong(), writeRouting(seen.routing()), seen.version(), seen.origin()))
-            size++;
+        if (table.put(
+                hash.getLong() | 1,
+                hash.getLong(),
+                writeRouting(seen.routing()),
+                seen.version(),
+                seen.origin(),
+                seen.skippedSource())) size++;
         if (size * 4 < table.slots * 3) return;
         try (Table full = table) {
             table = new Table(full.slots * 2);
@@ -64,7 +72,8 @@ final class SeenIds implements Closeable {
                             full.get(slot, 1),
                             full.get(slot, 2),
                             full.get(slot, 3),
-                            full.get(slot, 4));
+                            full.get(slot, 4),
+                            full.get(slot, 5));
             }
         }
     }
@@ -107,7 +116,7 @@ final class SeenIds implements Closeable {
         routings.close();
     }
 
-    /** Open addressing. A slot is the two halves of a hash, the first of which is never zero, and three values. */
+    /** Open addressing. A slot is the two halves of a hash, the first of which is never zero, and four values. */
     private static final class Table implements AutoCloseable {
         private final long slots;
         private final Arena arena = Arena.ofShared();

@@ -11,14 +11,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class BulkSenderTest {
     private static final String BUSY = "{\"index\":{\"status\":429,\"error\":{\"reason\":\"busy\"}}}";
     private static final String DONE = "{\"index\":{\"status\":201}}";
-    private static final List<BulkSender.Action> ITEMS =
-            List.of(new BulkSender.Action(1, "a"), new BulkSender.Action(2, "b"), new BulkSender.Action(3, "c"));
+    private static final List<BulkSender.Action> ITEMS = List.of(
+            new BulkSender.Action(1, "1", "a"), new BulkSender.Action(2, "2", "b"), new BulkSender.Action(3, "3", "c"));
 
     private final Tally tally = new Tally(new Progress());
     private final List<String> sent = new ArrayList<>();
@@ -50,13 +51,22 @@ class BulkSenderTest {
 
     private BulkSender sender(Function<Request, Reply> cluster, Duration patience) {
         return new BulkSender(
-                request -> {
-                    sent.add(request.body());
-                    return cluster.apply(request);
+                new BulkSender.Cluster() {
+                    @Override
+                    public Reply read(Request request) {
+                        return cluster.apply(request);
+                    }
+
+                    @Override
+                    public Tries.Try write(Request bulk) {
+                        sent.add(bulk.body());
+                        return new Tries.Try(read(bulk), () -> CompletableFuture.completedFuture(true));
+                    }
                 },
                 "items",
                 patience,
-                tally);
+                tally,
+                new Doubts(_ -> {}));
     }
 
     private static Reply items(String... results) {

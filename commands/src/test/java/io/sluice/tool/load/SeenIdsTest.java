@@ -20,6 +20,6 @@ class SeenIdsTest {
     }
 
     private static SeenIds.Seen nth(int line) {
-        return new SeenIds.Seen(line % 3 == 0 ? null : "seller ü" + line, line, -line);
+        return new SeenIds.Seen(line % 3 == 0 ? null : "seller ü" + line, line, -line, 7L * line);
     }
 }

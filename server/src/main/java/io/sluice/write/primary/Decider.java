@@ -123,15 +123,17 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
             return new Decision.Answer(operation.condition().conflictWith(current));
         Map<String, RawJson> members = RawJson.of(old).members();
         Map<String, RawJson> merged = new LinkedHashMap<>(members);
-        boolean changed = PartialUpdate.mergeInto(merged, RawJson.of(update.changes()));
-        if (!changed && update.detectNoop()) {
+        PartialUpdate.Change change = PartialUpdate.mergeInto(merged, RawJson.of(update.changes()));
+        if (change != PartialUpdate.Change.MEANING && update.detectNoop()) {
             return new Decision.Answer(
                     new Outcome.Written(Result.NOOP, current.revision(), update.returnSource() ? old : null));
         }
         return put(
                 operation,
                 current.routing(),
-                changed ? RawJson.object(merged).toBytes() : old,
+                change == PartialUpdate.Change.NONE
+                        ? old
+                        : RawJson.object(merged).toBytes(),
                 held,
                 mayAmend ? SourceEdits.between(members, merged, schema, true) : null);
     }

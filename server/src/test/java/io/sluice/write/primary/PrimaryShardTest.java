@@ -156,6 +156,20 @@ class PrimaryShardTest {
     }
 
     @Test
+    void anUpdateKeepsEveryDigitThatItWasGiven() {
+        rig.write(index("a", "{'n':1234567890123456.78,'o':{'list':[0.1],'tiny':1e-9999999999},'tag':1.1}"));
+        assertThat(rig.write(
+                        update("a", "{'tag':1.10}"),
+                        update("a", "{'n':1234567890123456.79,'tag':1.10}"),
+                        update("a", "{'o':{'list':[0.10000000000000000001]}}"),
+                        update("a", "{'o':{'tiny':2e-9999999999}}")))
+                .containsExactly("NOOP v1 s0 t1", "UPDATED v2 s1 t1", "UPDATED v3 s2 t1", "UPDATED v4 s3 t1");
+        assertThat(rig.get("a"))
+                .endsWith(
+                        "{'n':1234567890123456.79,'o':{'list':[0.10000000000000000001],'tiny':2e-9999999999},'tag':1.10}");
+    }
+
+    @Test
     void aStoppedPrimaryRefusesReadsAndStillCaptures() throws IOException {
         assertThat(rig.primary.changed()).isFalse();
         rig.write(index("a", "{}"));

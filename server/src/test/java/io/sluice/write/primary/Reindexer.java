@@ -57,8 +57,10 @@ final class Reindexer implements Closeable {
         if (operation.action() instanceof Operation.Index index)
             return put(id, operation.routing(), index.source(), schema, term);
         if (operation.action() instanceof Operation.Update update) {
-            RawJson merged = merged(RawJson.of(old.source()), RawJson.of(update.changes()));
-            if (merged == null && update.detectNoop()) return "NOOP " + revisionOf(old);
+            RawJson source = RawJson.of(old.source());
+            RawJson merged = merged(source, RawJson.of(update.changes()));
+            if (update.detectNoop() && (merged == null || merged.tree().equals(source.tree())))
+                return "NOOP " + revisionOf(old);
             return put(id, old.routing(), merged == null ? old.source() : merged.toBytes(), schema, term);
         }
         writer.deleteDocuments(new Term(MetadataFields.ID, id));
@@ -74,7 +76,7 @@ final class Reindexer implements Closeable {
             RawJson old = members.get(change.getKey());
             RawJson next = change.getValue();
             if (old != null && old.isObject() && next.isObject()) next = merged(old, next);
-            else if (old != null && old.tree().equals(next.tree())) next = null;
+            else if (old != null && old.sameBytes(next)) next = null;
             if (next != null) members.put(change.getKey(), next);
             changed |= next != null;
         }

@@ -1,0 +1,82 @@
+package io.sluice.tool.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.tool.load.BulkSender.Action;
+import io.sluice.tool.load.BulkSender.Result;
+import io.sluice.tool.load.Documents.Place;
+import io.sluice.tool.load.Existing.Stored;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Leaves one document for an id that a line has put under another routing key than it had. */
+record Moves(BulkSender sender) {
+    /** A line, and a document that had its id under another key. */
+    record Move(Item item, Stored earlier, String index) {}
+
+    /**
+     * Deletes the earlier documents, and returns the moves whose earlier one has meanwhile become the newer. Where both keys lead
+     * to one shard the line has replaced the old, and a delete would take the new. So it looks first.
+     */
+    List<Move> deleteLeftBehind(List<Move> moves) throws IOException, InterruptedException {
+        List<Move> overtaken = new ArrayList<>();
+        for (List<Move> left = moves; !left.isEmpty(); ) {
+            // Results come by line, so a line that has several moves takes as many bulks.
+            Set<Long> lines = new HashSet<>();
+            List<Move> now = new ArrayList<>();
+            List<Move> later = new ArrayList<>();
+            for (Move move : left) (lines.add(move.item().line()) ? now : later).add(move);
+            Map<Long, Result> results = sender.send(deletes(now, overtaken));
+            for (Move move : now) {
+                Result result = results.get(move.item().line());
+                if (result == null) continue;
+                if (result.isConflict()) later.add(move);
+                else if (result.refusal() == null) sender.tally().moved.increment();
+                else reject(move.item().line(), result.refusal());
+            }
+            left = later;
+        }
+        return overtaken;
+    }
+
+    /** Takes a loaded line's document back, unless that has been written again. */
+    void withdraw(Move move) throws IOException, InterruptedException {
+        Item item = move.item();
+        sender.send(List.of(Actions.delete(item, move.index(), item.routing(), item.rank())))
+                .forEach((line, result) -> {
+                    if (result.refusal() != null && !result.isConflict()) reject(line, result.refusal());
+                });
+    }
+
+    private List<Action> deletes(List<Move> moves, List<Move> overtaken) throws IOException, InterruptedException {
+        List<Optional<JsonNode>> found = new Documents(sender)
+                .at(
+                        moves.stream()
+                                .map(move -> new Place(
+                                        move.item(),
+                                        move.index(),
+                                        move.earlier().routing()))
+                                .toList(),
+                        false);
+        List<Action> deletes = new ArrayList<>();
+        for (int i = 0; i < moves.size(); i++) {
+            Move move = moves.get(i);
+            JsonNode document = found.get(i).orElse(null);
+            if (document == null || !Documents.hasKey(document, move.earlier().routing())) continue;
+            long version = document.path("_version").asLong();
+            Item item = move.item();
+            if (item.version() != null && version != move.earlier().version() && version >= item.rank())
+                overtaken.add(move);
+            else deletes.add(Actions.delete(item, move.index(), move.earlier().routing(), version));
+        }
+        return deletes;
+    }
+
+    private void reject(long line, String refusal) {
+        sender.tally().reject(line, "its id is under two routing keys, and could not be deleted under one: " + refusal);
+    }
+}
