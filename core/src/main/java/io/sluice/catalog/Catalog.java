@@ -90,9 +90,24 @@ public final class Catalog {
         return Collections.unmodifiableList(byAlias.getOrDefault(alias, List.of()));
     }
 
+    /** The index that takes the writes sent to an alias, if there is one. */
+    public @Nullable IndexMetadata writeIndexOf(String alias) {
+        List<IndexMetadata> indices = byAlias(alias);
+        for (IndexMetadata index : indices) {
+            if (index.aliases().path(alias).path("is_write_index").asBoolean(indices.size() == 1)) return index;
+        }
+        return null;
+    }
+
     public Catalog with(IndexMetadata index) {
+        return withAll(List.of(index));
+    }
+
+    /** Each takes the place of any index of its name. */
+    public Catalog withAll(Collection<IndexMetadata> changed) {
+        if (changed.isEmpty()) return this;
         return withIndices(
-                Stream.concat(indices().values().stream(), Stream.of(index)).toList());
+                Stream.concat(indices().values().stream(), changed.stream()).toList());
     }
 
     public Catalog with(Holds next) {

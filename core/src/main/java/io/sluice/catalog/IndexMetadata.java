@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.json.TimeValues;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One index. The JSON trees are shared and must not be changed.
@@ -73,6 +75,25 @@ public record IndexMetadata(
     /** Whether clients are kept out. Its copies are kept up all the same. */
     public boolean closed() {
         return settings().has(CLOSED);
+    }
+
+    /** The 400 that a closed index gives, or null. */
+    public @Nullable SluiceException closedRefusal() {
+        return closed() ? new SluiceException(400, "index_closed_exception", "index [" + name + "] is closed") : null;
+    }
+
+    /** Why it takes no writes, or null if it does. */
+    public @Nullable SluiceException writeRefusal() {
+        if (closed()) return closedRefusal();
+        for (String block : List.of("write", "read_only")) {
+            if (settings().path("blocks").path(block).asBoolean()) {
+                return new SluiceException(
+                        403,
+                        "cluster_block_exception",
+                        "index [" + name + "] is blocked by its setting [index.blocks." + block + "]");
+            }
+        }
+        return null;
     }
 
     /** For how long a deleted document's version is remembered. */

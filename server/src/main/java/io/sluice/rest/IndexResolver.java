@@ -2,6 +2,7 @@ package io.sluice.rest;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.source.Wildcards;
@@ -43,7 +44,7 @@ public final class IndexResolver {
 
     /** The index that takes writes sent to a name or alias. {@link IndexCreator} also creates a missing one. */
     public CompletableFuture<IndexTarget> forWrite(String name) {
-        return lookUp(catalog -> forWrite(catalog, name).requireOpen().requireWritable());
+        return lookUp(catalog -> forWrite(catalog, name).requireWritable());
     }
 
     /** Asks the cached catalog, and the latest one if the answer is a 404. */
@@ -98,12 +99,10 @@ public final class IndexResolver {
     }
 
     public static IndexTarget forWrite(Catalog catalog, String name) {
-        List<IndexTarget> targets = named(catalog, name);
-        for (IndexTarget target : targets) {
+        IndexMetadata written = catalog.writeIndexOf(name);
+        for (IndexTarget target : named(catalog, name)) {
             if (target.aliases().isEmpty()
-                    || target.aliases().getFirst().path("is_write_index").asBoolean(targets.size() == 1)) {
-                return target;
-            }
+                    || (written != null && written.uuid().equals(target.index().uuid()))) return target;
         }
         throw SluiceException.illegalArgument("no write index is defined for alias [" + name
                 + "]. The write index may be explicitly disabled using is_write_index=false or the alias points to"

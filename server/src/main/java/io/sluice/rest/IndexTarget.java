@@ -60,21 +60,16 @@ public record IndexTarget(IndexMetadata index, List<JsonNode> aliases) {
     }
 
     IndexTarget requireOpen() {
-        if (index.closed())
-            throw new SluiceException(400, "index_closed_exception", "index [" + index.name() + "] is closed");
-        return this;
+        return unless(index.closedRefusal());
     }
 
-    /** Throws a 403 if a setting blocks writes. */
+    /** Throws a 400 if it is closed, and a 403 if a setting blocks writes. */
     public IndexTarget requireWritable() {
-        for (String block : List.of("write", "read_only")) {
-            if (index.settings().path("blocks").path(block).asBoolean()) {
-                throw new SluiceException(
-                        403,
-                        "cluster_block_exception",
-                        "index [" + index.name() + "] is blocked by its setting [index.blocks." + block + "]");
-            }
-        }
+        return unless(index.writeRefusal());
+    }
+
+    private IndexTarget unless(@Nullable SluiceException refusal) {
+        if (refusal != null) throw refusal;
         return this;
     }
 

@@ -49,7 +49,7 @@ public final class AdminEndpoints {
             Snapshots snapshots,
             WildcardDeletes wildcards) {
         IndexResolver resolver = new IndexResolver(catalogs);
-        CatalogEditor editor = new CatalogEditor(catalogs);
+        CatalogEditor editor = new CatalogEditor(catalogs, writes);
         health = new HealthWatch(catalogs, admin);
         NodeReports reports = new NodeReports(cluster, transport, copies, traffic);
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);

@@ -1,5 +1,6 @@
 package io.sluice.rest.document;
 
+import io.sluice.catalog.Catalog;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
@@ -9,17 +10,20 @@ import io.sluice.rest.Errors;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
+import io.sluice.write.Outcome;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,6 +38,9 @@ import java.util.function.Function;
 final class Dispatcher {
     /** More items than this are not worked through on an I/O thread. */
     private static final int FEW_ITEMS = 1000;
+
+    /** How often a write follows an alias that has changed again. */
+    private static final int MAX_REDIRECTS = 5;
 
     private final WriteRouter router;
     private final IndexResolver resolver;
@@ -61,6 +68,15 @@ final class Dispatcher {
             firsts.add(first);
             return first.create(creator);
         })));
+        return send(writes, targets, items -> router.execute(items, refresh, hold, memory), MAX_REDIRECTS)
+                .whenComplete((_, _) -> firsts.forEach(FirstWrites::amend));
+    }
+
+    private CompletableFuture<Token> send(
+            List<WriteRequest> writes,
+            Map<String, CompletableFuture<IndexTarget>> targets,
+            Function<List<Item>, CompletableFuture<WriteRouter.Results>> sender,
+            int redirects) {
         return settled(targets)
                 .thenComposeAsync(
                         _ -> {
@@ -68,10 +84,41 @@ final class Dispatcher {
                                 if (write.outcome == null)
                                     checkAlias(write, Objects.requireNonNull(targets.get(write.index)));
                             }
-                            return execute(writes, targets, items -> router.execute(items, refresh, hold, memory));
+                            return execute(writes, targets, sender);
                         },
                         executorFor(writes))
-                .whenComplete((_, _) -> firsts.forEach(FirstWrites::amend));
+                .thenCompose(token -> redirects > 0 && writes.stream().anyMatch(Dispatcher::isMisdirected)
+                        ? send(writes, redirect(writes), sender, redirects - 1).thenApply(token::merge)
+                        : CompletableFuture.completedFuture(token));
+    }
+
+    private static boolean isMisdirected(WriteRequest write) {
+        return write.item != null && WriteRouter.isMisdirected(write.outcome);
+    }
+
+    /** Looks the names of misdirected writes up again. It creates no index, since the one that is missing was just deleted. */
+    private Map<String, CompletableFuture<IndexTarget>> redirect(List<WriteRequest> writes) {
+        CompletableFuture<Catalog> latest = resolver.latest();
+        Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
+        Set<String> writtenLater = new HashSet<>();
+        for (WriteRequest write : writes.reversed()) {
+            if (write.outcome instanceof Outcome.Written) writtenLater.add(write.id);
+            if (!isMisdirected(write)) continue;
+            write.unresolve();
+            if (writtenLater.contains(write.id)) {
+                write.fail(new SluiceException(
+                        503,
+                        "unavailable_shards_exception",
+                        "the write was not saved: [" + write.index
+                                + "] changed while it was on its way, and it could now undo a later item with its id"));
+            } else {
+                targets.computeIfAbsent(
+                        write.index,
+                        name -> latest.thenApply(
+                                catalog -> IndexResolver.forWrite(catalog, name).requireWritable()));
+            }
+        }
+        return targets;
     }
 
     private static boolean isMissingIndex(Throwable failure) {

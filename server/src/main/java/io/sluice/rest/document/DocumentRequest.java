@@ -52,6 +52,7 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
     }
 
     WriteRouter.Item resolve(IndexTarget target, Schemas schemas) {
+        String named = Objects.requireNonNull(index);
         index = target.index().name();
         Schema schema = schemas.of(target.index());
         onSchema(schema);
@@ -63,7 +64,15 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
                     400, "routing_missing_exception", "routing is required for [" + index + "]/[" + id + "]");
         }
         item = WriteRouter.Item.of(target.index(), operation(Objects.requireNonNull(id), key));
+        if (!target.aliases().isEmpty()) item = item.through(named);
         return item;
+    }
+
+    /** Takes it back to before {@link #resolve}. */
+    void unresolve() {
+        if (item != null && item.alias() != null) index = item.alias();
+        item = null;
+        outcome = null;
     }
 
     /** Adds the index and shard to an error, as far as they are known. */

@@ -34,7 +34,7 @@ record FirstWrites(String name, List<WriteRequest> writes) {
                 write.outcome = new Outcome.Failed(new SluiceException(
                         503,
                         "unavailable_shards_exception",
-                        "the write is unfinished: [" + name + "] was created, and then "
+                        "the write was not saved, and is unfinished: [" + name + "] was created, and then "
                                 + failed.cause().reason()));
             }
         }

@@ -10,7 +10,15 @@ import java.util.List;
 /** What a router asks of a primary. Each may be sent any number of times. */
 public sealed interface ShardRequest {
     /** Writes, to be applied under the mapping that the sender knew or a later one. */
-    record Writes(Stamp stamp, long mappingVersion, List<Operation> operations) implements ShardRequest {}
+    record Writes(Stamp stamp, long mappingVersion, Addressing addressing, List<Operation> operations)
+            implements ShardRequest {
+        public Writes(Stamp stamp, long mappingVersion, List<Operation> operations) {
+            this(stamp, mappingVersion, Addressing.BY_NAME, operations);
+        }
+    }
+
+    /** Waits until every write that an older catalog let in is in the log, and no primary of the shard can let in another. */
+    record Barrier(long catalogVersion) implements ShardRequest {}
 
     record Reads(List<Operation> operations) implements ShardRequest {}
 
@@ -29,13 +37,15 @@ public sealed interface ShardRequest {
 
     static ShardRequest readFrom(Decoder in) {
         return switch (in.count()) {
-            case 0 -> new Writes(Stamp.readFrom(in), in.number(), in.list(Operation::readFrom));
+            case 0 ->
+                new Writes(Stamp.readFrom(in), in.number(), Addressing.readFrom(in), in.list(Operation::readFrom));
             case 1 -> new Reads(in.list(Operation::readFrom));
             case 2 -> new AwaitVisible(in.number(), in.flag());
             case 3 -> new Refresh();
             case 4 -> new Merge(in.count(), in.flag());
             case 5 -> new Stats();
             case 6 -> new Find(in.number(), Matches.readFrom(in));
+            case 7 -> new Barrier(in.number());
             default -> throw new CorruptDataException("unknown request");
         };
     }
@@ -44,13 +54,15 @@ public sealed interface ShardRequest {
         switch (this) {
             case Writes writes -> {
                 writes.stamp().writeTo(out.number(0));
-                out.number(writes.mappingVersion()).list(writes.operations(), Operation::writeTo);
+                writes.addressing().writeTo(out.number(writes.mappingVersion()));
+                out.list(writes.operations(), Operation::writeTo);
             }
             case Reads reads -> out.number(1).list(reads.operations(), Operation::writeTo);
             case AwaitVisible await -> out.number(2).number(await.seqNo()).flag(await.publishNow());
             case Refresh _ -> out.number(3);
             case Merge merge -> out.number(4).number(merge.maxSegments()).flag(merge.onlyDeletes());
             case Stats _ -> out.number(5);
+            case Barrier barrier -> out.number(7).number(barrier.catalogVersion());
             case Find find -> find.matches().writeTo(out.number(6).number(find.mappingVersion()));
         }
     }
@@ -60,7 +72,7 @@ public sealed interface ShardRequest {
             case Writes writes -> Operation.costBytes(writes.operations());
             case Reads reads -> Operation.costBytes(reads.operations());
             case Find find -> 512L * find.matches().size();
-            case AwaitVisible _, Refresh _, Merge _, Stats _ -> 512;
+            case AwaitVisible _, Refresh _, Merge _, Stats _, Barrier _ -> 512;
         };
     }
 }

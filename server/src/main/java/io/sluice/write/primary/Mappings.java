@@ -11,6 +11,7 @@ import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
+import io.sluice.write.message.Addressing;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
@@ -27,6 +28,8 @@ final class Mappings {
     private final String indexUuid;
     /** A log has long runs of one definition. */
     private volatile @Nullable Versioned lastReplayed;
+
+    private volatile boolean readSinceTakeover;
 
     /** A schema, and the definition that it was compiled from. */
     record Versioned(Schema schema, Definition.Id id) {
@@ -45,7 +48,28 @@ final class Mappings {
     }
 
     CompletableFuture<Catalog> refresh() {
-        return catalog.refresh();
+        return catalog.refresh().thenApply(latest -> {
+            readSinceTakeover = true;
+            return latest;
+        });
+    }
+
+    /**
+     * The catalog by which to admit writes, or null until it has been read after the last primary's end. A change may have
+     * been acknowledged on that one's word, without this node being told.
+     */
+    @Nullable
+    Catalog forWrites() {
+        return readSinceTakeover ? catalog.current() : null;
+    }
+
+    String indexUuid() {
+        return indexUuid;
+    }
+
+    /** Completes once this node has that version of the catalog, or a later one. */
+    CompletableFuture<?> learn(long catalogVersion) {
+        return catalog.current().version() >= catalogVersion ? CompletableFuture.completedFuture(null) : refresh();
     }
 
     /** The index as this node knows it, if it does. */
@@ -81,13 +105,18 @@ final class Mappings {
      * Stores new fields with one change of the catalog. Each source is parsed again with the fields of those before it,
      * so that one which they make unfit adds none of its own.
      */
-    CompletableFuture<Extended> extend(Map<Integer, Decision.NeedsMapping> needs) {
+    CompletableFuture<Extended> extend(Map<Integer, Decision.NeedsMapping> needs, Addressing addressing) {
         Extended outcome = new Extended(ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>());
         return catalog.update(current -> {
                     outcome.added().clear();
                     outcome.refused().clear();
                     IndexMetadata index = current.byUuid(indexUuid);
                     if (index == null) return current;
+                    SluiceException forbidden = addressing.refusalBy(current, indexUuid);
+                    if (forbidden != null) {
+                        needs.keySet().forEach(position -> outcome.refused().put(position, forbidden));
+                        return current;
+                    }
                     Schema schema = extend(schemas.of(index), needs, outcome);
                     return outcome.added().isEmpty() ? current : current.with(index.withMappings(schema.mappings()));
                 })

@@ -4,6 +4,7 @@ import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +39,7 @@ final class NewFields {
     }
 
     /** Stores the fields, or if there are none, reads a newer catalog. It fails with a 429 only if it has stored nothing. */
-    CompletableFuture<Void> learn(Map<Integer, Decision.NeedsMapping> needs) {
+    CompletableFuture<Void> learn(Map<Integer, Decision.NeedsMapping> needs, Addressing addressing) {
         if (rounds++ == MAX_ROUNDS) {
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("the index's mapping keeps changing, or the index is being deleted"));
@@ -52,7 +53,7 @@ final class NewFields {
                     });
         }
         return scheduler
-                .orTimeout(mappings.extend(needs), TIMEOUT_MILLIS)
+                .orTimeout(mappings.extend(needs, addressing), TIMEOUT_MILLIS)
                 .exceptionally(failure -> {
                     if (Failures.unwrap(failure) instanceof SluiceException known) throw known;
                     throw unfinished("the blob store has not confirmed its new fields");
@@ -86,6 +87,7 @@ final class NewFields {
     }
 
     private static SluiceException unfinished(String why) {
-        return new SluiceException(503, "unavailable_shards_exception", "the write is unfinished: " + why);
+        return new SluiceException(
+                503, "unavailable_shards_exception", "the write was not saved, and is unfinished: " + why);
     }
 }

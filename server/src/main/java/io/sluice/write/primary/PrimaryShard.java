@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
@@ -24,6 +25,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +88,8 @@ final class PrimaryShard implements Primary {
     static PrimaryShard open(long term, LuceneStorage storage, @Nullable Snapshot base, PrimaryLink link, Host host)
             throws IOException {
         Mappings mappings = host.mappings();
+        // It is needed for the first write, and is read while the log is replayed.
+        var _ = mappings.refresh();
         Ledger ledger = new Ledger(base, host.scheduler().millis());
         IndexMetadata index = mappings.index();
         if (index != null) ledger.usedMapping(index.mappingVersion());
@@ -138,6 +143,14 @@ final class PrimaryShard implements Primary {
             return new Turn.Answered(refuseUnlessDeposed(stalled));
         }
         busyness.onWrites(request.costBytes());
+        Catalog catalog = host.mappings().forWrites();
+        if (catalog == null) return new Turn.NeedsMapping(Map.of());
+        boolean knowsAsMuch = catalog.version() >= request.addressing().catalogVersion();
+        if (catalog.byUuid(host.mappings().indexUuid()) == null)
+            return knowsAsMuch ? Turn.answered(new ShardReply.NotHere()) : new Turn.NeedsMapping(Map.of());
+        SluiceException forbidden =
+                request.addressing().refusalBy(catalog, host.mappings().indexUuid());
+        if (forbidden != null && !knowsAsMuch) return new Turn.NeedsMapping(Map.of());
         Mappings.Versioned mapping =
                 host.mappings().atLeast(Math.max(request.mappingVersion(), ledger.mappingVersion()));
         if (mapping == null) return new Turn.NeedsMapping(Map.of());
@@ -146,7 +159,7 @@ final class PrimaryShard implements Primary {
         try (MemoryClaim memory = host.budget().open()) {
             Batch batch = new Batch(
                     request.operations(),
-                    failed,
+                    forbidden == null ? failed : allFailed(request, forbidden),
                     decider,
                     documents,
                     ledger,
@@ -154,6 +167,18 @@ final class PrimaryShard implements Primary {
                     host.memory().threadsFor(documents));
             return prepareAndApply(batch, request.stamp(), inDoubt, mapping.id());
         }
+    }
+
+    /** They go through a batch all the same, so that an attempt in doubt gets a receipt. */
+    private static Map<Integer, SluiceException> allFailed(ShardRequest.Writes request, SluiceException cause) {
+        return IntStream.range(0, request.operations().size()).boxed().collect(Collectors.toMap(i -> i, _ -> cause));
+    }
+
+    /** Answers once all that it has applied is in the log, and any successor must have begun after this call. */
+    CompletableFuture<ShardReply> confirm() {
+        return isActive()
+                ? after(link.confirm(), List.of())
+                : CompletableFuture.completedFuture(new ShardReply.NotHere());
     }
 
     private Turn prepareAndApply(Batch batch, Stamp stamp, boolean inDoubt, Definition.Id definition)

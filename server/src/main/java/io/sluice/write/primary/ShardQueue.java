@@ -78,6 +78,7 @@ final class ShardQueue {
             case ShardRequest.Refresh _ -> primary.requests().refresh();
             case ShardRequest.Find find -> aside(finds, () -> primary.requests().find(find));
             case ShardRequest.Merge merge -> merge(merge);
+            case ShardRequest.Barrier barrier -> barrier(envelope, barrier);
             case ShardRequest.Stats _ ->
                 CompletableFuture.completedFuture(
                         new ShardReply.Counted(primary.requests().stats(forcedMerges.get())));
@@ -144,7 +145,7 @@ final class ShardQueue {
     private CompletableFuture<Turn.Answered> tryAgain(
             Envelope envelope, ShardRequest.Writes writes, NewFields fields, Turn.NeedsMapping needed) {
         CompletableFuture<Turn> turn = new CompletableFuture<>();
-        return fields.learn(needed.additions())
+        return fields.learn(needed.additions(), writes.addressing())
                 .thenCompose(_ -> {
                     submit(
                             envelope,
@@ -179,6 +180,15 @@ final class ShardQueue {
         turns.submit(pool, Duration.ofMillis(envelope.waitedMillis()), () -> {
             turn.run();
             primary.relieveMemory();
+        });
+    }
+
+    /** Each write is admitted in its own turn, so those of earlier turns are all that an older catalog let in. No limit applies. */
+    private CompletableFuture<ShardReply> barrier(Envelope envelope, ShardRequest.Barrier barrier) {
+        CompletableFuture<CompletableFuture<ShardReply>> result = new CompletableFuture<>();
+        return mappings.learn(barrier.catalogVersion()).thenCompose(_ -> {
+            submit(envelope, () -> complete(result, primary::confirm));
+            return result.thenCompose(Function.identity());
         });
     }
 

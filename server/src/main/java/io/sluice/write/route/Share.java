@@ -1,10 +1,12 @@
 package io.sluice.write.route;
 
+import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.Stamp;
@@ -12,9 +14,12 @@ import io.sluice.write.route.WriteRouter.Item;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's part of a request. Its steps follow one another, so it needs no lock. */
 final class Share {
@@ -28,7 +33,7 @@ final class Share {
     private static final int ANSWER_COPIES = 2;
 
     /** What all shares have from their router. */
-    record Services(Courier courier, Stamps stamps, DoubtfulRefusals doubtful, Clock clock) {}
+    record Services(CatalogService catalog, Courier courier, Stamps stamps, DoubtfulRefusals doubtful, Clock clock) {}
 
     private final Services router;
     private final List<Item> items;
@@ -67,7 +72,7 @@ final class Share {
         Stamp stamp = first.operation().writes() ? router.stamps().open(first.shard()) : null;
         ShardRequest request = stamp == null
                 ? new ShardRequest.Reads(batch)
-                : new ShardRequest.Writes(stamp, first.index().mappingVersion(), batch);
+                : new ShardRequest.Writes(stamp, first.index().mappingVersion(), addressing(batch.size()), batch);
         Delivery delivery = new Delivery(first.index().name(), first.shard(), request, patience);
         CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
             if (stamp != null) router.stamps().finish(first.shard(), stamp);
@@ -99,9 +104,25 @@ final class Share {
                 outcomes[position] = inDoubt ? router.doubtful().amend(items.get(position), outcome) : outcome;
             }
         }
-        if (!room) failRest(0, memory.refusal());
-        else if (done.outcomes().getLast() instanceof Outcome.Failed last && last.isRefusal())
-            failRest(0, last.cause());
+        SluiceException stop = room ? interruption(done.outcomes()) : memory.refusal();
+        if (stop != null) failRest(0, stop);
+    }
+
+    /** A refusal runs to the end of its batch, but shows as a 503 on any item whose new fields had been stored. */
+    private static @Nullable SluiceException interruption(List<Outcome> batch) {
+        for (Outcome outcome : batch) {
+            if (outcome instanceof Outcome.Failed failed && failed.isRefusal()) return failed.cause();
+        }
+        return batch.getLast() instanceof Outcome.Failed(SluiceException cause) && cause.status() >= 500 ? cause : null;
+    }
+
+    private Addressing addressing(int count) {
+        Set<Addressing.Alias> aliases = new LinkedHashSet<>();
+        for (int position : positions.subList(answered, answered + count)) {
+            Item item = items.get(position);
+            if (item.alias() != null) aliases.add(Addressing.Alias.of(item.index(), item.alias()));
+        }
+        return new Addressing(router.catalog().current().version(), List.copyOf(aliases));
     }
 
     private List<Operation> nextBatch() {
@@ -119,7 +140,7 @@ final class Share {
         SluiceException unsent = cause.status() < 500
                 ? cause
                 : Delivery.unavailable(
-                        "this item was not sent, after earlier ones for its shard got no answer, and the write was not saved");
+                        "this item was not sent, after earlier ones for its shard were left unfinished, and the write was not saved");
         for (int i = 0; answered < positions.size(); i++)
             outcomes[positions.get(answered++)] = new Outcome.Failed(i < sent ? cause : unsent);
     }

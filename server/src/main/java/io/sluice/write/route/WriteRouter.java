@@ -17,6 +17,7 @@ import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Routing;
 import io.sluice.write.ShardStats;
+import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Takes document requests on any node and has the primaries carry them out. Thread-safe, and no call blocks. */
 public final class WriteRouter implements AutoCloseable {
@@ -54,8 +56,20 @@ public final class WriteRouter implements AutoCloseable {
         NOW
     }
 
-    /** An operation and its index. */
-    public record Item(IndexMetadata index, ShardId shard, Operation operation) {
+    /** An operation, its index, and the alias through which a write was sent. */
+    public record Item(
+            IndexMetadata index,
+            ShardId shard,
+            Operation operation,
+            @Nullable String alias) {
+        public Item(IndexMetadata index, ShardId shard, Operation operation) {
+            this(index, shard, operation, null);
+        }
+
+        public Item through(String name) {
+            return new Item(index, shard, operation, name);
+        }
+
         public static Item of(IndexMetadata index, Operation operation) {
             String key = Objects.requireNonNullElse(operation.routing(), operation.id());
             return new Item(index, index.shard(Routing.shardOf(index, key)), operation);
@@ -77,7 +91,7 @@ public final class WriteRouter implements AutoCloseable {
         courier = new Courier(catalog, cluster, transport, scheduler);
 
         catalog.onChange(next -> stamps.forget(shard -> next.byUuid(shard.indexUuid()) == null));
-        services = new Share.Services(courier, stamps, new DoubtfulRefusals(new Schemas(catalog)), clock);
+        services = new Share.Services(catalog, courier, stamps, new DoubtfulRefusals(new Schemas(catalog)), clock);
     }
 
     /** As below, for a caller that has not counted the items' memory. It fails, with a 429, only if none was sent. */
@@ -118,10 +132,17 @@ public final class WriteRouter implements AutoCloseable {
             shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo()));
             shares.values().forEach(Share::spareRoomForAnswer);
             for (Outcome outcome : outcomes) {
-                if (outcome.isRefusal()) rejected.increment();
+                if (outcome.isRefusal() && !isMisdirected(outcome)) rejected.increment();
             }
             return new Results(Arrays.asList(outcomes), new Token(seqNos));
         });
+    }
+
+    /** Whether an item was not applied because its name may lead elsewhere by now: its alias has changed, or its index is gone. */
+    public static boolean isMisdirected(@Nullable Outcome outcome) {
+        return outcome instanceof Outcome.Failed(SluiceException cause)
+                && (cause.type().equals(Addressing.ALIAS_CHANGED)
+                        || cause.type().equals(SluiceException.INDEX_NOT_FOUND));
     }
 
     /** How many items this node has answered with a 429. */
@@ -132,6 +153,22 @@ public final class WriteRouter implements AutoCloseable {
     /** Completes once every copy that may serve has every write that was acknowledged before the call. */
     public CompletableFuture<Void> refresh(List<IndexMetadata> indices) {
         return Delivery.all(ask(shardsOf(indices), new ShardRequest.Refresh(), MAX_WAIT));
+    }
+
+    /**
+     * Completes with true once the indices' shards have stored every write that this node's catalog would not have let in, and can
+     * take no other. That needs a primary for each.
+     */
+    public CompletableFuture<Boolean> settle(List<IndexMetadata> indices, Duration timeout) {
+        ShardRequest barrier =
+                new ShardRequest.Barrier(services.catalog().current().version());
+        List<Delivery> deliveries = ask(shardsOf(indices), barrier, Delivery.Patience.from(clock, timeout, timeout));
+        return Delivery.all(deliveries)
+                .handle((_, _) -> deliveries.stream()
+                        .map(Delivery::reply)
+                        .allMatch(reply -> !reply.isCompletedExceptionally()
+                                || (reply.exceptionNow() instanceof SluiceException deleted
+                                        && deleted.status() == 404)));
     }
 
     /** As {@link #refresh}, for just the items' shards. */

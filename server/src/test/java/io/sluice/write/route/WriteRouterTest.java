@@ -4,13 +4,17 @@ import static io.sluice.write.Operations.index;
 import static io.sluice.write.Operations.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
+import io.sluice.json.Json;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.runtime.Scheduler;
@@ -24,12 +28,16 @@ import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.Envelope;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +48,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -281,5 +290,100 @@ class WriteRouterTest {
         assign(null);
         catalog.update(current -> current.without(catalog.index())).join();
         assertThat(write.join()).containsExactly("failed 503");
+    }
+
+    private void block() {
+        // The update keeps the definition that the log names.
+        catalog.update(current -> current).join();
+        catalog.replaceSettings("{\"blocks\":{\"write\":true}}");
+    }
+
+    @Test
+    void aHeldWriteIsRefusedIfItsIndexIsClosedMeanwhileAndAddsNoField() {
+        assign(null);
+        CompletableFuture<List<String>> write = send(index("x", "{'fresh':1}"));
+        catalog.update(current -> current.with(catalog.index().withClosed(true)))
+                .join();
+        assign("a");
+        assertThat(write.join()).containsExactly("failed 400");
+        assertThat(link.records).isEmpty();
+        assertThat(catalog.index().mappings().toString()).doesNotContain("fresh");
+    }
+
+    @Test
+    void aWriteThatLandedBeforeABlockIsStillAcknowledged() throws Exception {
+        link.hold();
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        await(() -> !link.records.isEmpty());
+        block();
+        promote("b");
+        assign("b");
+        assertThat(write.join()).containsExactly("CREATED v1 s0 t1");
+        assertThat(send(index("y", "{}")).join()).containsExactly("failed 403");
+    }
+
+    @Test
+    void aWriteThroughAnAliasThatHasChangedIsSentBack() {
+        IndexMetadata aliased = catalog.index().withAliases(Json.object().set("shop", Json.object()));
+        List<WriteRouter.Item> write =
+                List.of(WriteRouter.Item.of(aliased, index("x", "{}")).through("shop"));
+        Supplier<Outcome> outcome = () -> router.execute(write, Refresh.NO, WriteRouter.MAX_WAIT)
+                .join()
+                .outcomes()
+                .getFirst();
+        for (String options : List.of("{}", "{'shop':{'is_write_index':false}}", "{'shop':{'index_routing':'7'}}")) {
+            ObjectNode aliases =
+                    (ObjectNode) Json.parse(options.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+            catalog.update(current -> current.with(aliased.withAliases(aliases)))
+                    .join();
+            assertThat(outcome.get()).as(options).matches(WriteRouter::isMisdirected);
+        }
+        assertThat(link.records).isEmpty();
+        catalog.update(current -> current.with(aliased)).join();
+        assertThat(outcome.get()).isInstanceOf(Outcome.Written.class);
+    }
+
+    @Test
+    void aBlockIsSettledOnceTheWritesBeforeItAreStored() throws Exception {
+        link.hold();
+        CompletableFuture<List<String>> write = send(index("x", "{}"));
+        await(() -> !link.records.isEmpty());
+        block();
+        CompletableFuture<Boolean> settled = router.settle(List.of(catalog.index()), WriteRouter.MAX_WAIT);
+        Thread.sleep(100);
+        assertThat(settled).isNotDone();
+        link.stored.complete(null);
+        assertThat(settled.join()).isTrue();
+        assertThat(write.join()).containsExactly("CREATED v1 s0 t1");
+    }
+
+    @Test
+    void aDeposedPrimaryCannotSettleABlock() {
+        link.seal();
+        assertThat(router.settle(List.of(catalog.index()), Duration.ofMillis(100))
+                        .join())
+                .isFalse();
+    }
+
+    @Test
+    void noBatchFollowsARefusalThatEndsInA503() {
+        Outcome refused = new Outcome.Failed(SluiceException.rejected("full"));
+        Outcome unfinished = new Outcome.Failed(Delivery.unavailable("its new fields were added"));
+        handlers.put("a", (_, request) -> {
+            var writes = (ShardRequest.Writes)
+                    new Decoder(request).list(Envelope::readFrom).getFirst().request();
+            List<Outcome> outcomes =
+                    new ArrayList<>(Collections.nCopies(writes.operations().size() - 1, refused));
+            outcomes.add(unfinished);
+            return CompletableFuture.completedFuture(new Encoder()
+                    .list(List.of(new ShardReply.Done(outcomes, 0)), ShardReply::writeTo)
+                    .toBytes());
+        });
+        Operation large = index("x", "{'text':'" + "x".repeat(1 << 19) + "'}");
+        assertThat(send(Collections.nCopies(20, large).toArray(Operation[]::new))
+                        .join())
+                .last()
+                .isEqualTo("failed 429");
+        assertThat(calls).hasValue(1);
     }
 }

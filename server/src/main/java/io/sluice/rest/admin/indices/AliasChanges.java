@@ -6,15 +6,12 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
-import io.sluice.mapping.Schema;
-import io.sluice.query.QueryCompiler;
 import io.sluice.rest.IndexExpression;
 import io.sluice.source.Wildcards;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.BiFunction;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,13 +122,15 @@ public record AliasChanges(List<Action> actions) {
                     catalog = catalog.without(CatalogEditor.changeable(index));
             }
         }
+        AliasDraft draft = new AliasDraft(catalog);
         for (Action action : actions) {
-            catalog = switch (action) {
-                case Add add -> applyAdd(catalog, add);
-                case Remove remove -> applyRemove(before, catalog, remove);
-                case RemoveIndex _ -> catalog;
-            };
+            switch (action) {
+                case Add add -> applyAdd(draft, add);
+                case Remove remove -> applyRemove(draft, remove);
+                case RemoveIndex _ -> {}
+            }
         }
+        catalog = draft.finish();
         boolean unchanged = catalog.equals(before);
         if (unchanged
                 && !actions.isEmpty()
@@ -144,38 +143,44 @@ public record AliasChanges(List<Action> actions) {
         return unchanged ? before : catalog;
     }
 
-    private static Catalog applyAdd(Catalog catalog, Add add) {
-        add.aliases().forEach(alias -> Names.checkAlias(catalog, alias));
-        return CatalogEditor.changeEach(catalog, add.indices().concreteIndices(catalog), index -> {
-            if (add.options().has("filter")) {
-                QueryCompiler.compile(
-                        Schema.of(index.settings(), index.mappings()),
-                        add.options().get("filter"),
-                        index.createdMillis());
-            }
-            ObjectNode aliases = index.aliases().deepCopy();
-            add.aliases().forEach(alias -> aliases.set(alias, add.options()));
-            return withAliases(index, aliases);
-        });
+    /**
+     * The indices to which some alias may no longer pass the writes that it did. A removal that finds nothing counts too, since
+     * it may repeat a request that was not acknowledged.
+     */
+    List<IndexMetadata> narrowed(Catalog before) {
+        Map<String, IndexMetadata> narrowed = new TreeMap<>();
+        AliasDraft draft = new AliasDraft(before);
+        for (Action action : actions) {
+            Stream<IndexMetadata> indices = switch (action) {
+                case Add add -> add.aliases().stream().flatMap(alias -> Stream.ofNullable(before.writeIndexOf(alias)));
+                case Remove remove ->
+                    draft.indices(remove.indices()).stream()
+                            .filter(index -> remove.indices().parts().contains(index.name())
+                                    || !draft.matching(index, remove.patterns()).isEmpty());
+                case RemoveIndex _ -> Stream.empty();
+            };
+            indices.forEach(index -> narrowed.put(index.name(), index));
+        }
+        return List.copyOf(narrowed.values());
+    }
+
+    private static void applyAdd(AliasDraft draft, Add add) {
+        add.aliases().forEach(alias -> Names.checkAlias(draft.base(), alias));
+        for (IndexMetadata index : draft.indices(add.indices())) draft.add(index, add.aliases(), add.options());
     }
 
     /** It looks among the aliases from before the request, so a swap may add to the new index and then remove from all. */
-    private static Catalog applyRemove(Catalog before, Catalog catalog, Remove remove) {
-        BiFunction<IndexMetadata, List<String>, List<String>> found =
-                (index, patterns) -> matching(Objects.requireNonNull(before.byUuid(index.uuid())), patterns);
-        List<IndexMetadata> indices = remove.indices().concreteIndices(catalog);
+    private static void applyRemove(AliasDraft draft, Remove remove) {
+        List<IndexMetadata> indices = draft.indices(remove.indices());
         if (Boolean.TRUE.equals(remove.mustExist())) {
             List<String> absent = remove.patterns().stream()
                     .filter(pattern -> indices.stream()
                             .allMatch(index ->
-                                    found.apply(index, List.of(pattern)).isEmpty()))
+                                    draft.matching(index, List.of(pattern)).isEmpty()))
                     .toList();
             if (!absent.isEmpty()) throw missing(absent);
         }
-        return CatalogEditor.changeEach(
-                catalog,
-                indices,
-                index -> withAliases(index, index.aliases().deepCopy().remove(found.apply(index, remove.patterns()))));
+        for (IndexMetadata index : indices) draft.remove(index, draft.matching(index, remove.patterns()));
     }
 
     /** The index's aliases that the patterns select. After the first pattern, one with a minus in front takes away. */
@@ -212,11 +217,5 @@ public record AliasChanges(List<Action> actions) {
 
     private static SluiceException missing(List<String> aliases) {
         return new SluiceException(404, "aliases_not_found_exception", "aliases " + aliases + " missing");
-    }
-
-    private static IndexMetadata withAliases(IndexMetadata index, ObjectNode aliases) {
-        if (aliases.equals(index.aliases())) return index;
-        CatalogEditor.changeable(index);
-        return index.withAliases(aliases);
     }
 }

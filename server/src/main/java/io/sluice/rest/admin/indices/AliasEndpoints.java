@@ -36,7 +36,7 @@ public final class AliasEndpoints {
                 changing("indices.update_aliases")
                         .on("POST", "/_aliases")
                         .body()
-                        .to(request -> editor.edit(request, AliasChanges.parse(request.json(), wildcards)::apply)),
+                        .to(request -> edit(request, AliasChanges.parse(request.json(), wildcards))),
                 changing("indices.put_alias")
                         .on(
                                 "PUT POST",
@@ -66,13 +66,17 @@ public final class AliasEndpoints {
         String indices = action.has("index") ? Bodies.text(action, "index") : request.required("index");
         action.remove("index");
         action.set("indices", Json.MAPPER.valueToTree(indices.split(",", -1)));
-        return editor.edit(request, new AliasChanges(List.of(AliasChanges.add(action)))::apply);
+        return edit(request, new AliasChanges(List.of(AliasChanges.add(action))));
     }
 
     private CompletableFuture<RestResponse> delete(RestRequest request) {
         JsonNode action =
                 Json.MAPPER.valueToTree(Map.of("indices", request.list("index"), "aliases", request.list("name")));
-        return editor.edit(request, new AliasChanges(List.of(AliasChanges.remove(action)))::apply);
+        return edit(request, new AliasChanges(List.of(AliasChanges.remove(action))));
+    }
+
+    private CompletableFuture<RestResponse> edit(RestRequest request, AliasChanges changes) {
+        return editor.edit(request, changes::apply, changes::narrowed);
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {

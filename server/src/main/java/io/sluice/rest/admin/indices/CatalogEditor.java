@@ -9,14 +9,19 @@ import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
+import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Stores an operator's change to the catalog, and sees to it that indices which the change removes stop taking writes. */
@@ -32,9 +37,19 @@ public final class CatalogEditor {
     private static final Executor BEFORE_TELLING_AGAIN = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
 
     private final CatalogService catalogs;
+    private final WriteRouter writes;
 
-    public CatalogEditor(CatalogService catalogs) {
+    /** A change in the bucket, and the indices that may still be taking writes which it forbids. */
+    record Stored(CatalogService.Change change, List<IndexMetadata> narrowed) {}
+
+    /** Picks, from the catalog before a change, the indices to which the change forbids some writes. */
+    interface Narrowing extends Function<Catalog, List<IndexMetadata>> {
+        Narrowing NONE = _ -> List.of();
+    }
+
+    public CatalogEditor(CatalogService catalogs, WriteRouter writes) {
         this.catalogs = catalogs;
+        this.writes = writes;
     }
 
     /** How long to wait for a change to take effect, once it is stored. */
@@ -55,8 +70,12 @@ public final class CatalogEditor {
                 "index [" + index.name() + "] blocked by: [FORBIDDEN/5/index read-only (api)];");
     }
 
-    /** Answers with {@code acknowledged}, which is true once the change holds on every live node. */
     CompletableFuture<RestResponse> edit(RestRequest request, UnaryOperator<Catalog> change) {
+        return edit(request, change, Narrowing.NONE);
+    }
+
+    /** Answers with {@link #acknowledgment}. */
+    CompletableFuture<RestResponse> edit(RestRequest request, UnaryOperator<Catalog> change, Narrowing narrowing) {
         Duration timeout = timeout(request);
         List<ShardId> removed = new CopyOnWriteArrayList<>();
         UnaryOperator<Catalog> notingRemovals = before -> {
@@ -68,15 +87,20 @@ public final class CatalogEditor {
                     .toList());
             return after;
         };
-        return store(notingRemovals, storeTimeout(request))
+        return store(notingRemovals, narrowing, storeTimeout(request))
                 .thenCompose(stored ->
                         retire(removed, timeout).thenCombine(acknowledgment(stored, timeout), Boolean::logicalAnd))
                 .thenApply(acknowledged -> RestResponse.ok(Json.object().put("acknowledged", acknowledged)));
     }
 
-    CompletableFuture<CatalogService.Change> store(UnaryOperator<Catalog> change, Duration timeout) {
-        return catalogs.update(change)
-                .copy()
+    CompletableFuture<Stored> store(UnaryOperator<Catalog> change, Narrowing narrowing, Duration timeout) {
+        AtomicReference<List<IndexMetadata>> narrowed = new AtomicReference<>(List.of());
+        return catalogs.update(before -> {
+                    Catalog after = change.apply(before);
+                    narrowed.set(narrowing.apply(before));
+                    return after;
+                })
+                .thenApply(stored -> new Stored(stored, Objects.requireNonNull(narrowed.get())))
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
                     Throwable cause = Failures.unwrap(failure);
@@ -91,11 +115,15 @@ public final class CatalogEditor {
                 });
     }
 
-    /** Whether every live node has the change in time. One that was slow is told again, until it answers or is no longer live. */
-    CompletableFuture<Boolean> acknowledgment(CatalogService.Change stored, Duration timeout) {
-        CompletableFuture<Boolean> acknowledged = new CompletableFuture<>();
-        tellUntil(acknowledged, stored);
-        return acknowledged.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    /**
+     * Whether, in time, every live node has the change and no write that it forbids can land. A node that was slow is told
+     * again, until it answers or is no longer live.
+     */
+    CompletableFuture<Boolean> acknowledgment(Stored stored, Duration timeout) {
+        CompletableFuture<Boolean> known = new CompletableFuture<>();
+        tellUntil(known, stored.change());
+        return known.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .thenCombine(writes.settle(stored.narrowed(), timeout), Boolean::logicalAnd);
     }
 
     private void tellUntil(CompletableFuture<Boolean> acknowledged, CatalogService.Change last) {
@@ -114,11 +142,11 @@ public final class CatalogEditor {
 
     /** The catalog with each of the indices changed, or the same catalog if none of them is. */
     static Catalog changeEach(Catalog catalog, List<IndexMetadata> indices, UnaryOperator<IndexMetadata> change) {
-        Catalog next = catalog;
+        List<IndexMetadata> changed = new ArrayList<>();
         for (IndexMetadata index : indices) {
-            IndexMetadata changed = change.apply(index);
-            if (!changed.equals(index)) next = next.with(changed);
+            IndexMetadata next = change.apply(index);
+            if (!next.equals(index)) changed.add(next);
         }
-        return next;
+        return catalog.withAll(changed);
     }
 }

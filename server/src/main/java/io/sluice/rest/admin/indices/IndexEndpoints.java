@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Creating, reading and deleting indices, their mappings and their settings. */
 public final class IndexEndpoints {
@@ -204,13 +205,15 @@ public final class IndexEndpoints {
         IndexExpression expression = IndexExpression.openOrClosed(request);
         boolean preserveExisting = request.flag("preserve_existing", false);
         boolean setsBlock = changes.values().containsKey(Setting.READ_ONLY);
+        UnaryOperator<IndexMetadata> change =
+                index -> changes.update(setsBlock ? index : CatalogEditor.changeable(index), preserveExisting);
+        boolean namesBlock = changes.values().keySet().stream().anyMatch(name -> name.startsWith("blocks."));
         return editor.edit(
                 request,
-                catalog -> CatalogEditor.changeEach(
-                        catalog,
-                        expression.indices(catalog),
-                        index ->
-                                changes.update(setsBlock ? index : CatalogEditor.changeable(index), preserveExisting)));
+                catalog -> CatalogEditor.changeEach(catalog, expression.indices(catalog), change),
+                catalog -> expression.indices(catalog).stream()
+                        .filter(index -> namesBlock && change.apply(index).writeRefusal() != null)
+                        .toList());
     }
 
     /** Off the event loop, since building an analyzer and running it can take a while. */

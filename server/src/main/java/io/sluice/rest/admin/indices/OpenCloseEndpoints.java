@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * {@code _close} and {@code _open}. A closed index refuses reads and writes, and its analysis settings may change. Its
- * copies stay loaded, so both calls are only a change to the catalog.
+ * copies stay loaded, so both calls are only a change to the catalog, for which a close waits until the primaries heed it.
  */
 public final class OpenCloseEndpoints {
     private final CatalogEditor editor;
@@ -58,7 +58,10 @@ public final class OpenCloseEndpoints {
         Predicate<ClusterHealth> enough = now -> now.shards()
                 .allMatch(shard -> shard.active()
                         >= needed.getOrDefault(shard.primary().index().name(), 0));
-        return editor.store(change, CatalogEditor.storeTimeout(request))
+        return editor.store(
+                        change,
+                        close ? expression::indices : CatalogEditor.Narrowing.NONE,
+                        CatalogEditor.storeTimeout(request))
                 .thenCompose(stored -> health.await(IndexExpression.EVERYTHING, enough, timeout)
                         .thenCombine(editor.acknowledgment(stored, timeout), (last, acknowledged) -> {
                             ObjectNode answer = Json.object()

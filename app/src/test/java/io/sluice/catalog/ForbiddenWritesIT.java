@@ -1,0 +1,71 @@
+package io.sluice.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.TestCluster;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A bulk of several batches is under way when its index stops being the place for it. */
+final class ForbiddenWritesIT {
+    private static final int ITEMS = 40_000;
+    private static final String ALONE = "{\"settings\":{\"number_of_replicas\":0}}";
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--nodes=2", "--heap=1g");
+
+    private static CompletableFuture<JsonNode> startBulk(String name) {
+        String body = IntStream.range(0, ITEMS)
+                .mapToObj(id -> "{\"index\":{\"_id\":\"" + id + "\"}}\n{}\n")
+                .collect(Collectors.joining());
+        CompletableFuture<JsonNode> bulk = CompletableFuture.supplyAsync(
+                () -> CLUSTER.call("POST", "/" + name + "/_bulk", body).ok());
+        while (!bulk.isDone() && CLUSTER.get("/" + name + "/_doc/0").status() != 200) Thread.onSpinWait();
+        return bulk;
+    }
+
+    private static void change(String method, String path, String body) {
+        assertThat(CLUSTER.call(method, path, body).ok().path("acknowledged").asBoolean())
+                .isTrue();
+    }
+
+    private static long count(String index) {
+        CLUSTER.call("POST", "/" + index + "/_refresh", "").ok();
+        return CLUSTER.get("/" + index + "/_count").ok().path("count").asLong();
+    }
+
+    private static long created(JsonNode bulk) {
+        return bulk.path("items")
+                .valueStream()
+                .filter(item -> item.at("/index/status").asInt() == 201)
+                .count();
+    }
+
+    @Test
+    void nothingLandsOnceABlockIsAcknowledged() {
+        CLUSTER.createIndex("blocked", ALONE);
+        CompletableFuture<JsonNode> bulk = startBulk("blocked");
+        change("PUT", "/blocked/_settings", "{\"blocks.write\":true}");
+        long copied = count("blocked");
+        assertThat(created(bulk.join())).isEqualTo(copied);
+        assertThat(count("blocked")).isEqualTo(copied);
+    }
+
+    @Test
+    void theRestFollowsAnAliasOnceItsSwapIsAcknowledged() {
+        CLUSTER.createIndex("blue", ALONE);
+        CLUSTER.createIndex("green", ALONE);
+        change("PUT", "/blue/_alias/shop", "");
+        CompletableFuture<JsonNode> bulk = startBulk("shop");
+        change("POST", "/_aliases", """
+            {"actions": [{"remove": {"index": "blue", "alias": "shop"}}, {"add": {"index": "green", "alias": "shop"}}]}""");
+        long left = count("blue");
+        assertThat(created(bulk.join())).isEqualTo(ITEMS);
+        assertThat(count("blue")).isEqualTo(left);
+        assertThat(count("green")).isEqualTo(ITEMS - left);
+    }
+}

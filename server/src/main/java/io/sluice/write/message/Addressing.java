@@ -1,0 +1,62 @@
+package io.sluice.write.message;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a batch of writes found its index. The sender's catalog may be old, or may have changed while the batch waited, so
+ * the primary looks again.
+ *
+ * @param catalogVersion the sender's. A primary that knows less must not refuse the batch.
+ */
+public record Addressing(long catalogVersion, List<Alias> aliases) {
+    public static final Addressing BY_NAME = new Addressing(0, List.of());
+
+    /** The type of a refusal after which the sender looks the alias up again. */
+    public static final String ALIAS_CHANGED = "alias_changed_exception";
+
+    /** An alias as the sender knew it. */
+    public record Alias(String name, @Nullable String routing) {
+        /** The index must have that alias. */
+        public static Alias of(IndexMetadata index, String name) {
+            return new Alias(
+                    name, index.aliases().path(name).path("index_routing").textValue());
+        }
+
+        private boolean leadsTo(IndexMetadata index, Catalog catalog) {
+            IndexMetadata written = catalog.writeIndexOf(name);
+            return written != null && written.uuid().equals(index.uuid()) && equals(of(index, name));
+        }
+    }
+
+    /** Why the catalog, which must have that index, forbids the batch, or null. An alias comes first, as it may lead on to an index that takes writes. */
+    public @Nullable SluiceException refusalBy(Catalog catalog, String indexUuid) {
+        IndexMetadata index = Objects.requireNonNull(catalog.byUuid(indexUuid));
+        for (Alias alias : aliases) {
+            if (!alias.leadsTo(index, catalog)) {
+                return new SluiceException(
+                        429,
+                        ALIAS_CHANGED,
+                        "the alias [" + alias.name() + "] changed while this item or an earlier one was on its way");
+            }
+        }
+        return index.writeRefusal();
+    }
+
+    static Addressing readFrom(Decoder in) {
+        return new Addressing(in.number(), in.list(_ -> new Alias(in.string(), in.optional(Decoder::string))));
+    }
+
+    void writeTo(Encoder out) {
+        out.number(catalogVersion)
+                .list(
+                        aliases,
+                        (alias, _) -> out.string(alias.name()).optional(alias.routing(), (key, _) -> out.string(key)));
+    }
+}
