@@ -14,7 +14,6 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +56,7 @@ final class CrossFieldsQuery extends Query {
             Term term = one.member().term();
             int docFreq = (int) Math.min(Math.min(blended, ceiling), reader.getDocCount(term.field()));
             queries.add(Queries.boost(
-                    new TermQuery(term, withDocFreq(searcher, one.states(), docFreq)),
+                    new BlendedTerm(term, withDocFreq(searcher, one.states(), docFreq)),
                     one.member().boost()));
         }
         return Queries.best(queries, tieBreaker);

@@ -37,6 +37,29 @@ public final class FunctionScoreQuery extends Query {
         return minScore <= 0;
     }
 
+    /**
+     * Whether any part of a query has a {@code min_score}. Boosts then decide what matches, and which of them apply follows from
+     * how Lucene rewrites the whole, so such a query must not be taken apart.
+     */
+    public static boolean hasMinimum(Query query) {
+        var finder = new QueryVisitor() {
+            boolean found;
+
+            @Override
+            public QueryVisitor getSubVisitor(BooleanClause.Occur occur, Query parent) {
+                found |= parent instanceof FunctionScoreQuery rescored && !rescored.keepsEveryMatch();
+                return this;
+            }
+
+            @Override
+            public boolean acceptField(String field) {
+                return false;
+            }
+        };
+        query.visit(finder);
+        return finder.found;
+    }
+
     /** The same functions on another query. */
     public FunctionScoreQuery on(Query other) {
         return new FunctionScoreQuery(other, scoring, minScore);

@@ -13,11 +13,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Lucene's usual expansion of a fuzzy word, into terms that keep their own statistics. Lucene takes two queries for the same term
- * as equal whatever their statistics, and joins them under those of one. Which one depends on a hash seed that each JVM draws, so
- * two copies of a checkpoint would rank its documents differently.
- */
+/** Lucene's usual expansion of a fuzzy word, into {@link BlendedTerm}s. */
 final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
     private final int maxExpansions;
 
@@ -45,7 +41,7 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
                         .map(FuzzyRewrite::distinct)
                         .toList());
             case BoostQuery boosted -> new BoostQuery(distinct(boosted.getQuery()), boosted.getBoost());
-            case TermQuery term -> new Expansion(term);
+            case TermQuery term -> new BlendedTerm(term.getTerm(), term.getTermStates());
             default -> query;
         };
     }
@@ -58,23 +54,5 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
     @Override
     public int hashCode() {
         return maxExpansions;
-    }
-
-    private static final class Expansion extends TermQuery {
-        Expansion(TermQuery term) {
-            super(term.getTerm(), term.getTermStates());
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Expansion that
-                    && super.equals(that)
-                    && getTermStates().docFreq() == that.getTermStates().docFreq();
-        }
-
-        @Override
-        public int hashCode() {
-            return 31 * super.hashCode() + getTermStates().docFreq();
-        }
     }
 }

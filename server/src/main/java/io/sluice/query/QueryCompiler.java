@@ -106,9 +106,13 @@ public final class QueryCompiler {
 
     private Query bool(JsonOptions options) {
         var builder = new BooleanQuery.Builder();
+        boolean scores =
+                !options.list("must").isEmpty() || !options.list("should").isEmpty();
         for (Occur occur : Occur.values()) {
-            for (JsonNode clause : options.list(occur.name().toLowerCase(Locale.ROOT)))
-                builder.add(query(clause), occur);
+            for (JsonNode clause : options.list(occur.name().toLowerCase(Locale.ROOT))) {
+                if (scores && occur == Occur.FILTER) builder.add(FilterClause.of(query(clause)));
+                else builder.add(query(clause), occur);
+            }
         }
         BooleanQuery all = builder.build();
         Query query = MinimumShouldMatch.apply(all, options.text("minimum_should_match"));

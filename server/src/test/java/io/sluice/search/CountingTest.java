@@ -26,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +45,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random facets and totals, asked again and again while items are replaced, amended, deleted and merged: of the newest view, of
+ * Random facets and totals, asked again and again while items are replaced, amended, deleted and merged, and time passes: of the newest view, of
  * older ones, and by several threads at once. {@code -Dcounting.seeds=N} runs more.
  */
 class CountingTest {
@@ -58,6 +59,7 @@ class CountingTest {
     private RandomFacets facets;
     private SearchRig rig;
     private LuceneSearch lucene;
+    private long nowMillis;
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("counting.seeds", 4));
@@ -130,6 +132,7 @@ class CountingTest {
                     rig.publish();
                     open.add(rig.shards.stream().map(RigShard::acquire).toList());
                     if (open.size() > 4) open.remove(random.nextInt(3)).forEach(ShardView::close);
+                    nowMillis += Duration.ofHours(random.nextInt(72)).toMillis();
                     ask(bodies, open);
                     for (int skipped = random.nextInt(3); skipped >= 0; skipped--) change(items, skipped > 0);
                 }
@@ -199,7 +202,7 @@ class CountingTest {
     private List<Match> plainMatches(JsonNode query, List<ShardView> views) {
         try {
             List<Match> matches = new ArrayList<>();
-            for (ShardView view : views) matches.addAll(PlainSearch.matches(rig.schema, view, 0, query));
+            for (ShardView view : views) matches.addAll(PlainSearch.matches(rig.schema, view, 0, query, nowMillis));
             return matches;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -227,7 +230,7 @@ class CountingTest {
                         new OpenShard(rank, INDEX, rig.schema, views.get(rank).reader()))
                 .toList();
         try {
-            Task task = new Task(body, 0, Task.ANY_AGE, true, null, null);
+            Task task = new Task(body, nowMillis, Task.ANY_AGE, true, null, null);
             return lucene.search(task, shards, Share.WHOLE, body.request().countLimit(), pulse)
                     .findings();
         } catch (IOException e) {

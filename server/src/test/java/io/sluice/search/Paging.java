@@ -11,7 +11,10 @@ import java.util.Random;
 /** Pages through a search in each way that the API has, and checks that it shows every match once and in order. */
 record Paging(SearchRig rig, Random random) {
     void checkSearchAfter(RigNode node, String where, String query, List<Match> matches) {
-        Order order = Order.byOneKey(random);
+        checkSearchAfter(node, where, query, Order.byOneKey(random), matches);
+    }
+
+    void checkSearchAfter(RigNode node, String where, String query, Order order, List<Match> matches) {
         String body = "{'query':%s,'sort':[%s,'_id']".formatted(query, order.json());
         assertThat(pageThrough(node, where, body, matches.size()))
                 .as(body)
@@ -52,7 +55,10 @@ record Paging(SearchRig rig, Random random) {
     }
 
     void checkScroll(RigNode node, String where, String query, List<Match> matches) {
-        Order order = Order.random(random);
+        checkScroll(node, where, query, Order.random(random), matches);
+    }
+
+    void checkScroll(RigNode node, String where, String query, Order order, List<Match> matches) {
         String body = "{'query':%s,'sort':%s,'size':%d}".formatted(query, order.json(), 1 + matches.size() / 6);
         List<String> seen = new ArrayList<>();
         JsonNode page = node.search(where + "&scroll=1m", body);

@@ -34,14 +34,15 @@ final class PlainSearch {
         List<Match> matches = new ArrayList<>();
         for (int shard : shards) {
             try (ShardView view = rig.shards.get(shard).acquire()) {
-                matches.addAll(matches(rig.schema, view, shard, query));
+                matches.addAll(matches(rig.schema, view, shard, query, 0));
             }
         }
         return matches;
     }
 
-    static List<Match> matches(Schema schema, ShardView view, int shard, JsonNode query) throws IOException {
-        Query compiled = QueryCompiler.compile(schema, query, 0).query();
+    static List<Match> matches(Schema schema, ShardView view, int shard, JsonNode query, long nowMillis)
+            throws IOException {
+        Query compiled = QueryCompiler.compile(schema, query, nowMillis).query();
         IndexSearcher searcher = new IndexSearcher(view.reader());
         searcher.setQueryCache(null);
         ScoreDoc[] all = searcher.search(

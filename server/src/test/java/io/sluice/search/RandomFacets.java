@@ -2,6 +2,7 @@ package io.sluice.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ record RandomFacets(Random random) {
     String item() {
         ObjectNode item = Json.object().put("title", some(1 + random.nextInt(6), this::word, " "));
         item.put("sold", random.nextBoolean()).put("cost", number());
+        item.put("listed", Duration.ofHours(random.nextInt(24 * 30)).toMillis());
         if (random.nextInt(8) > 0) item.put("brand", "brand" + skewed(3_000));
         if (random.nextInt(8) > 0) item.put("price", number());
         if (random.nextInt(8) > 0) item.put("weight", number());
@@ -62,7 +64,7 @@ record RandomFacets(Random random) {
 
     String query(int depth) {
         int from = random.nextInt(-10, 90);
-        return switch (random.nextInt(depth == 0 ? 12 : 24)) {
+        return switch (random.nextInt(depth == 0 ? 14 : 28)) {
             case 0 -> "{'match_all':{}}";
             case 1 -> "{'match':{'title':'%s'}}".formatted(some(3, this::word, " "));
             case 2 -> "{'match':{'title':{'query':'%s %s','operator':'and'}}}".formatted(word(), word());
@@ -73,17 +75,26 @@ record RandomFacets(Random random) {
             case 7 -> "{'fuzzy':{'brand':{'value':'brand%d','max_expansions':8}}}".formatted(skewed(3_000));
             case 8 -> "{'range':{'cost':{'gte':%d}}}".formatted(pick(List.of(-5, -1_000, 0)));
             case 9, 10, 11 -> "{'range':{'%s':{'gte':%d,'lt':%d}}}".formatted(pick(NUMBERS), from, from + skewed(200));
-            case 12, 13 -> "{'dis_max':{'queries':[%s]}}".formatted(some(2, () -> query(depth - 1), ","));
-            case 14 -> "{'function_score':{'query':%s,'min_score':0.5}}".formatted(query(0));
+            case 12, 13 ->
+                "{'range':{'listed':{'%s':'%s'}}}"
+                        .formatted(pick(List.of("gt", "lte")), pick(List.of("now", "now+7d/d")));
+            case 14, 15 -> "{'dis_max':{'queries':[%s]}}".formatted(some(2, () -> query(depth - 1), ","));
+            case 16, 17, 18 ->
+                "{'function_score':{'query':%s,'min_score':0.5,'boost':%s}}".formatted(query(0), boost());
             default ->
-                "{'bool':{'filter':[%s],'must':[%s],'should':[%s],'must_not':[%s]%s}}"
+                "{'bool':{'filter':[%s],'must':[%s],'should':[%s],'must_not':[%s],'boost':%s%s}}"
                         .formatted(
                                 some(random.nextInt(3), () -> query(depth - 1), ","),
                                 some(random.nextInt(2), () -> query(depth - 1), ","),
                                 some(3 * random.nextInt(2), () -> query(depth - 1), ","),
                                 some(random.nextInt(3) / 2, () -> query(depth - 1), ","),
+                                boost(),
                                 pick(List.of("", "", ",'minimum_should_match':1", ",'minimum_should_match':2")));
         };
+    }
+
+    private double boost() {
+        return pick(List.of(1.0, 1.0, 0.3, 4.0));
     }
 
     String aggregations(int count, int depth, boolean top) {

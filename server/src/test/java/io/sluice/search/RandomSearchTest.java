@@ -116,6 +116,48 @@ class RandomSearchTest {
         }
     }
 
+    /** The first page of a paging, its later pages and its total each come by another path. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoWholePagingsByScore(boolean withMinimum) throws IOException {
+        seed(Long.getLong("search.seed", 11));
+        System.setProperty(Thresholds.EAGER, "true");
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < ITEMS / 3; id++) rig.shards.get(id % SHARDS).put("" + id, shop.item());
+            rig.publish();
+            Paging paging = new Paging(rig, random);
+            Order byScore = Order.keys().getFirst();
+            for (int i = 0; i < 25; i++) {
+                String query = withMinimum ? shop.queryWithMinimum() : shop.recurringQuery();
+                check(query);
+                List<Match> matches = PlainSearch.matches(rig, List.of(0, 1, 2, 3), SearchRig.json(query));
+                paging.checkSearchAfter(pick(rig.nodes()), "", query, byScore, matches);
+                paging.checkScroll(pick(rig.nodes()), "", query, new Order("[]", byScore.comparator()), matches);
+            }
+        } finally {
+            System.clearProperty(Thresholds.EAGER);
+        }
+    }
+
+    /** Whichever of two clauses comes first, each keeps its own statistics. */
+    @Test
+    void aWordAcrossFieldsIsNotTakenForTheSameWordInOne() throws IOException {
+        try (SearchRig opened = new SearchRig(root, 1)) {
+            opened.load("{'title':'oak'}", "{'title':'elm','body':'oak'}", "{'title':'ash','body':'oak'}");
+            String across =
+                    "{'multi_match':{'query':'oak','fields':['title','body'],'type':'cross_fields','tie_breaker':1}}";
+            String inOne = "{'match':{'title':'oak'}}";
+            Function<String, Float> score = query -> opened.node("client")
+                    .search("", "{'query':" + query + ",'post_filter':{'ids':{'values':['0']}}}")
+                    .at("/hits/hits/0/_score")
+                    .floatValue();
+            for (String both : List.of(across + "," + inOne, inOne + "," + across))
+                assertThat(score.apply("{'dis_max':{'tie_breaker':1,'queries':[" + both + "]}}"))
+                        .isEqualTo(score.apply(across) + score.apply(inOne));
+        }
+    }
+
     /** The word is rare in titles, but across the fields it scores as if it were as common there as in bodies. */
     @Test
     void aWordScoresOneWayAcrossFieldsAndAnotherInOne() throws IOException {

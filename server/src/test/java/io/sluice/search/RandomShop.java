@@ -85,6 +85,39 @@ final class RandomShop {
         };
     }
 
+    /** Some of the words that it scores are also its filter, in any of the places where Lucene could bring the two together. */
+    String recurringQuery() {
+        String word = "w" + random.nextInt(3);
+        String text = "{'match':{'title':'%s w%d %s'}}".formatted(word, 3 + random.nextInt(3), words(3));
+        String filter = pick(List.of(
+                        "{'match':{'title':'%s'}}",
+                        "{'bool':{'must':{'term':{'title':'%s'}},'must_not':{'term':{'brand':'zed'}}}}",
+                        "{'bool':{'should':[{'term':{'title':'%s'}},{'match_none':{}}]}}"))
+                .formatted(word);
+        String query = pick(List.of(
+                        "{'bool':{'must':%s,'filter':%s}}",
+                        "{'bool':{'should':[%s,{'term':{'sold':false}}],'filter':%s,'minimum_should_match':1}}",
+                        "{'bool':{'must':{'term':{'sold':true}},'should':%s,'filter':%s}}",
+                        "{'bool':{'must':{'bool':{'must':%s,'filter':{'exists':{'field':'price'}}}},'filter':%s}}"))
+                .formatted(text, filter);
+        return random.nextInt(4) == 0 ? rescored(query) : query;
+    }
+
+    /** Boosts decide what it matches, from inside or outside a {@code min_score}. */
+    String queryWithMinimum() {
+        String least = "{'function_score':{'query':%s,'min_score':%s,'boost':%s}}"
+                .formatted(query(0), pick(List.of(0.6, 1.5)), pick(List.of(1, 0.5, 3)));
+        return pick(List.of(
+                        "%s",
+                        "{'bool':{'must':%s,'filter':%s}}",
+                        "{'bool':{'must':%s,'filter':%s,'boost':2}}",
+                        "{'bool':{'filter':%s,'must':%s}}",
+                        "{'bool':{'must_not':%s,'must':%s}}",
+                        "{'bool':{'should':[%1$s,%1$s]}}",
+                        "{'function_score':{'query':%s,'weight':2,'boost':2}}"))
+                .formatted(least, pick(List.of(broadFilter(), "{'term':{'tags':'t3'}}")));
+    }
+
     private String text() {
         String words = words(1 + random.nextInt(4));
         String options = pick(List.of(

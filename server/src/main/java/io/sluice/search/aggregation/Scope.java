@@ -2,13 +2,15 @@ package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Schema;
+import io.sluice.query.CompiledQuery;
 import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.request.SearchRequest;
+import java.io.IOException;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.Query;
 
 /**
  * One shard as aggregations see it.
@@ -22,7 +24,7 @@ public record Scope(
         Schema schema,
         Conditions conditions,
         long candidates,
-        Function<JsonNode, Query> queries,
+        Function<JsonNode, CompiledQuery> queries,
         LongSupplier nowMillis,
         SegmentTerms terms,
         Workspace workspace,
@@ -30,6 +32,15 @@ public record Scope(
         Function<SearchRequest, HitPicker> pickers) {
     public IndexSearcher searcher() {
         return conditions.searcher();
+    }
+
+    /** One that holds {@code now} reads this scope's clock, which is how a count is known not to last. */
+    Condition filter(JsonNode query) throws IOException {
+        CompiledQuery compiled = queries.apply(query);
+        if (compiled.usesNow()) {
+            long _ = nowMillis.getAsLong();
+        }
+        return conditions.of(compiled.query());
     }
 
     SegmentColumns columns() {

@@ -29,7 +29,7 @@ interface Selection {
     }
 
     static Selection matching(JsonNode query, Scope scope) throws IOException {
-        Condition condition = scope.conditions().of(scope.queries().apply(query));
+        Condition condition = scope.filter(query);
         return segment -> {
             Matcher matcher = condition.open(segment, scope.candidates());
             return new Members() {

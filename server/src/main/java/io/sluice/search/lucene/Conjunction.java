@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.query.FilterClause;
 import io.sluice.query.FunctionScoreQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,7 +47,7 @@ final class Conjunction {
     Conjunction(Query whole, boolean scoring) {
         this.whole = whole;
         this.scoring = scoring;
-        this.scored = peel(whole);
+        this.scored = FunctionScoreQuery.hasMinimum(whole) ? whole : peel(whole);
         filters.forEach(this::findLeads);
         if (scored != null) findUnscoredLeads(scored);
     }
@@ -75,16 +76,17 @@ final class Conjunction {
         if (optional.isEmpty())
             return bool.getClauses(Occur.MUST_NOT).size() < bool.clauses().size();
         if (filters.isEmpty()) return true;
-        // Lucene adds a clause that is both optional and a filter to the required ones.
-        for (Query filter : filters) {
-            if (optional.contains(unwrapped(filter))) return false;
-        }
+        if (!filters.stream().allMatch(FilterClause.class::isInstance)) return false;
         return bool.getMinimumNumberShouldMatch() > 0
                 || !bool.getClauses(Occur.MUST).isEmpty();
     }
 
     private static Query unwrapped(Query query) {
-        return query instanceof ConstantScoreQuery constant ? unwrapped(constant.getQuery()) : query;
+        return switch (query) {
+            case ConstantScoreQuery constant -> unwrapped(constant.getQuery());
+            case FilterClause filter -> unwrapped(filter.query());
+            default -> query;
+        };
     }
 
     /** A rare word is no lead by itself, since its postings already tell which documents score best. */

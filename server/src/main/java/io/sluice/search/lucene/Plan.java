@@ -6,6 +6,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.query.CompiledQuery;
+import io.sluice.query.FilterClause;
 import io.sluice.query.QueryCompiler;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.request.SearchRequest;
@@ -45,7 +46,7 @@ final class Plan {
     final HitRenderer renderer;
 
     private final long nowMillis;
-    private final Map<JsonNode, Query> filters = new ConcurrentHashMap<>();
+    private final Map<JsonNode, CompiledQuery> filters = new ConcurrentHashMap<>();
     private volatile boolean usesClock;
 
     /** Whether {@link Plans} has taken it. */
@@ -96,10 +97,13 @@ final class Plan {
     }
 
     private Query compile(@Nullable JsonNode json) {
-        if (json == null) return MatchAllDocsQuery.INSTANCE;
+        return json == null ? MatchAllDocsQuery.INSTANCE : compiled(json).query();
+    }
+
+    private CompiledQuery compiled(JsonNode json) {
         CompiledQuery compiled = QueryCompiler.compile(schema, json, nowMillis);
         if (compiled.usesNow()) usesClock = true;
-        return compiled.query();
+        return compiled;
     }
 
     private Query filtered(Query base, @Nullable JsonNode filter) {
@@ -115,7 +119,7 @@ final class Plan {
     private static Query both(Query scored, Query filter) {
         return new BooleanQuery.Builder()
                 .add(scored, Occur.MUST)
-                .add(filter, Occur.FILTER)
+                .add(FilterClause.of(filter))
                 .build();
     }
 
@@ -128,13 +132,15 @@ final class Plan {
     }
 
     /** The query of a filter aggregation. */
-    Query filter(JsonNode json) {
-        return filters.computeIfAbsent(json, this::compile);
+    CompiledQuery filter(JsonNode json) {
+        return filters.computeIfAbsent(json, this::compiled);
     }
 
     /** What its queries take, those of its aggregations included. The request and the schema are not its own. */
     long memoryBytes() {
-        return Stream.concat(Stream.of(hitQuery.whole), filters.values().stream())
+        return Stream.concat(
+                                Stream.of(hitQuery.whole),
+                                filters.values().stream().map(CompiledQuery::query))
                         .mapToLong(RamUsageEstimator::sizeOf)
                         .sum()
                 // A highlighted field has a query of its own, or the search's compiled again.

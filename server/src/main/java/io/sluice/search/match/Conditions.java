@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.query.FilterClause;
 import io.sluice.query.FunctionScoreQuery;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.Lexicon;
@@ -88,7 +89,7 @@ public final class Conditions {
             meaning = searcher.rewrite(query);
             rewritten.put(query, meaning);
         }
-        return compile(meaning);
+        return FunctionScoreQuery.hasMinimum(meaning) ? whole(meaning) : compile(meaning);
     }
 
     /** Whether it means the same in every shard. Rewriting a range would read the bounds of every segment. */
@@ -96,6 +97,7 @@ public final class Conditions {
         return switch (query) {
             case TermQuery _, SynonymQuery _, MatchAllDocsQuery _ -> true;
             case ConstantScoreQuery constant -> isPlain(constant.getQuery());
+            case FilterClause filter -> isPlain(filter.query());
             case BoostQuery boosted -> isPlain(boosted.getQuery());
             case FunctionScoreQuery rescored -> rescored.keepsEveryMatch() && isPlain(rescored.query());
             case DisjunctionMaxQuery best -> {
@@ -119,20 +121,23 @@ public final class Conditions {
             case TermQuery term -> new Condition.HasTerm(lexicon.find(term.getTerm()));
             case MatchAllDocsQuery _ -> new Condition.Everything();
             case ConstantScoreQuery constant -> compile(constant.getQuery());
+            case FilterClause filter -> compile(filter.query());
             case BoostQuery boosted -> compile(boosted.getQuery());
             case FunctionScoreQuery rescored when rescored.keepsEveryMatch() -> compile(rescored.query());
             case SynonymQuery synonyms ->
                 any(synonyms.getTerms().stream().<Query>map(TermQuery::new).toList());
             case DisjunctionMaxQuery best -> any(best.getDisjuncts());
             case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
-            default -> {
-                Weight weight = searcher.createWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1);
-                NumberRange range = NumberRange.of(query);
-                if (range != null) yield new Condition.InRange(range, weight, columns);
-                weights.add(weight);
-                yield new Condition.Other(weight);
-            }
+            default -> whole(query);
         };
+    }
+
+    private Condition whole(Query query) throws IOException {
+        Weight weight = searcher.createWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1);
+        NumberRange range = NumberRange.of(query);
+        if (range != null) return new Condition.InRange(range, weight, columns);
+        weights.add(weight);
+        return new Condition.Other(weight);
     }
 
     private Condition any(Collection<Query> queries) throws IOException {
