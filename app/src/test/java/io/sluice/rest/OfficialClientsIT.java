@@ -43,7 +43,6 @@ import org.opensearch.client.opensearch._types.Result;
 import org.opensearch.client.opensearch._types.SortOrder;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.search.Hit;
-import org.opensearch.client.opensearch.indices.stats.IndicesStatsMetric;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /** OpenSearch's own clients, and users with each role, against a cluster with TLS and passwords everywhere. */
@@ -227,7 +226,7 @@ class OfficialClientsIT {
         assertThat(client.nodes().stats().nodes().get("node-1").jvm().mem().heapUsedInBytes())
                 .isPositive();
         assertThat(client.indices()
-                        .stats(stats -> stats.index(INDEX).metric(IndicesStatsMetric.Docs, IndicesStatsMetric.Store))
+                        .stats(stats -> stats.index(INDEX))
                         .all()
                         .primaries()
                         .docs()

@@ -8,6 +8,7 @@ import io.sluice.mapping.field.Mapped;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedObject;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +51,10 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         } else if (before instanceof MappedField field && after instanceof MappedField next) {
             for (Mapped side : List.of(before, after)) {
                 side.definition().forEachEntry((parameter, _) -> {
-                    String was = field.definition().path(parameter).asText("default");
-                    String is = next.definition().path(parameter).asText("default");
-                    if (!UPDATABLE.contains(parameter) && !was.equals(is)) throw conflict(name, parameter, was, is);
+                    String was = valueOf(field, parameter);
+                    String is = valueOf(next, parameter);
+                    if (!UPDATABLE.contains(parameter) && !Objects.equals(was, is))
+                        throw conflict(name, parameter, shown(was), shown(is));
                 });
             }
             for (MappedField subfield : field.subfields()) {
@@ -63,10 +65,22 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         }
     }
 
+    /** Null if it is not set. Only for an analyzer does that mean the one named "default". */
+    private static @Nullable String valueOf(MappedField field, String parameter) {
+        JsonNode value = field.definition().get(parameter);
+        if (value == null) return parameter.equals("analyzer") ? "default" : null;
+        return value.isContainerNode() ? value.toString() : value.asText();
+    }
+
+    private static String shown(@Nullable String value) {
+        return value == null ? "not set" : value;
+    }
+
+    /** Some clients write null for each option that they do not set, so it changes nothing. */
     private void mergeObject(ObjectNode target, JsonNode source, String prefix, int depth) {
         if (depth > maxDepth) throw tooDeep(maxDepth, prefix);
         source.forEachEntry((option, value) -> {
-            if (!option.equals("properties")) target.set(option, value);
+            if (!option.equals("properties") && !(value.isNull() && target.has(option))) target.set(option, value);
         });
         JsonNode properties = source.path("properties");
         if (!properties.isObject() && !properties.isMissingNode()) {
@@ -101,7 +115,7 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         requireSameType(existing, definition, name);
         ObjectNode merged = definition.deepCopy();
         if (existing.get("fields") instanceof ObjectNode subfields
-                && (!merged.has("fields") || merged.get("fields").isObject())) {
+                && (!merged.hasNonNull("fields") || merged.get("fields").isObject())) {
             merged.set("fields", subfields);
             definition
                     .path("fields")

@@ -104,6 +104,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        CompilerCheck.requireSoundLocks();
         require(cleanupGrace.toMillis() >= 1_000, "--cleanup-grace must be at least 1s");
         require(warmUpRounds >= 0, "--warm-up-rounds cannot be negative");
         require(

@@ -5,6 +5,7 @@ import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,11 @@ public final class Errors {
         return body.put("status", failure.status());
     }
 
+    /** The high-level Java client cannot print an error that has an index and no uuid. */
+    public static ObjectNode inMissingIndex(ObjectNode error, @Nullable String index) {
+        return error.put("index", index).put("index_uuid", "_na_");
+    }
+
     /** Just type and reason, as in a bulk item. */
     public static ObjectNode cause(SluiceException failure) {
         String reason = failure.reason();
@@ -44,7 +50,7 @@ public final class Errors {
                 && reason.startsWith(NO_SUCH_INDEX)
                 && reason.endsWith("]")) {
             String index = reason.substring(NO_SUCH_INDEX.length(), reason.length() - 1);
-            cause.put("index", index).put("resource.id", index).put("resource.type", "index_or_alias");
+            inMissingIndex(cause, index).put("resource.id", index).put("resource.type", "index_or_alias");
         }
         return cause;
     }

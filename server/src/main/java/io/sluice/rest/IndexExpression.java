@@ -76,13 +76,16 @@ public record IndexExpression(
                 parts,
                 request.flag("ignore_unavailable", ignoreUnavailable),
                 request.flag("allow_no_indices", allowNoIndices),
-                expands(request, "open", expandOpen),
-                expands(request, "closed", expandClosed));
+                expandOpen, expandClosed).expanding(request.list("expand_wildcards"));
+    }
+
+    /** With the values of {@code expand_wildcards}, if there are any. */
+    public IndexExpression expanding(List<String> states) {
+        return new IndexExpression(parts, ignoreUnavailable, allowNoIndices, expands(states, "open", expandOpen), expands(states, "closed", expandClosed));
     }
 
     /** No index is hidden, so {@code hidden} adds nothing. */
-    private static boolean expands(RestRequest request, String wanted, boolean fallback) {
-        List<String> states = request.list("expand_wildcards");
+    private static boolean expands(List<String> states, String wanted, boolean fallback) {
         for (String state : states) {
             if (!List.of("open", "closed", "hidden", "none", "all").contains(state)) {
                 throw SluiceException.illegalArgument("No valid expand wildcard value [" + state + "]");

@@ -88,6 +88,21 @@ class SchemaTest {
     }
 
     @Test
+    void anOptionThatIsNullRemovesNothing() {
+        Schema strict = BASE.merge(json("{'dynamic': 'strict', '_meta': {'v': 1}}"));
+        ObjectNode nulls = json("{'dynamic': null, '_meta': null, 'properties': {'title': {'type': 'text', 'fields': null}}}");
+        assertThat(strict.merge(nulls).mappings()).isEqualTo(strict.mappings());
+    }
+
+    @Test
+    void theWordDefaultIsAValueLikeAnyOther() {
+        String with = "{'properties': {'a': {'type': 'keyword', 'null_value': 'default'}}}";
+        String without = "{'properties': {'a': {'type': 'keyword'}}}";
+        assertRefused(() -> schema(with).merge(json(without)), "illegal_argument", "[null_value]");
+        assertRefused(() -> schema(without).merge(json(with)), "illegal_argument", "[null_value]");
+    }
+
+    @Test
     void theFirstDynamicMappingOfAFieldWins() {
         ObjectNode late = json(
                 "{'properties': {'title': {'type': 'long'}, 'title.x': {'type': 'long'}, 'seller': {'type': 'long'}}}");

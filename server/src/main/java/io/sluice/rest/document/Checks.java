@@ -8,7 +8,14 @@ import org.jspecify.annotations.Nullable;
 final class Checks {
     static final int MAX_ID_BYTES = 512;
 
+    /** What OpenSearch's own clients send for a version that is not set. */
+    static final long ANY_VERSION = -3;
+
     private Checks() {}
+
+    static @Nullable Long unless(long notSet, long value) {
+        return value == notSet ? null : value;
+    }
 
     static SluiceException conflict(@Nullable String id, String reason) {
         return new SluiceException(

@@ -34,7 +34,7 @@ final class GetRequest extends DocumentRequest {
         sourceFilter = request.sourceFilter();
         realtime = request.flag("realtime", true);
         if (request.has("stored_fields")) storedFields = request.list("stored_fields");
-        if (request.has("version")) version = request.number("version", 0);
+        if (request.has("version")) version = Checks.unless(Checks.ANY_VERSION, request.number("version", 0));
         // Reads compare versions for equality whatever their type.
         Checks.versionType(request.param("version_type", "internal"));
     }
@@ -46,7 +46,7 @@ final class GetRequest extends DocumentRequest {
             case "_index" -> index = text(name, value);
             case "_id" -> id = text(name, value);
             case "routing" -> routing = text(name, value);
-            case "version" -> version = RestRequest.parseNumber(name, text(name, value));
+            case "version" -> version = Checks.unless(Checks.ANY_VERSION, RestRequest.parseNumber(name, text(name, value)));
             case "version_type" -> Checks.versionType(text(name, value));
             case "_source" -> sourceFilter = SourceFilter.fromJson(value);
             case "stored_fields" ->

@@ -32,6 +32,12 @@ final class WriteRequest extends DocumentRequest {
         }
     }
 
+    /** What OpenSearch's own clients send for a create's version, a sequence number and a term that are not set. */
+    private static final long ONLY_IF_ABSENT = -4;
+
+    private static final long NO_SEQ_NO = -2;
+    private static final long NO_TERM = 0;
+
     private Verb verb;
     private Operation.Action action = new Operation.Delete();
     private Condition condition = Condition.NONE;
@@ -56,10 +62,10 @@ final class WriteRequest extends DocumentRequest {
                 case "_index" -> index = value;
                 case "_id" -> id = value;
                 case "routing" -> routing = value;
-                case "version" -> version = RestRequest.parseNumber(name, value);
+                case "version" -> version = Checks.unless(Checks.ANY_VERSION, RestRequest.parseNumber(name, value));
                 case "version_type" -> versionType = Checks.versionType(value);
-                case "if_seq_no" -> ifSeqNo = RestRequest.parseNumber(name, value);
-                case "if_primary_term" -> ifPrimaryTerm = RestRequest.parseNumber(name, value);
+                case "if_seq_no" -> ifSeqNo = Checks.unless(NO_SEQ_NO, RestRequest.parseNumber(name, value));
+                case "if_primary_term" -> ifPrimaryTerm = Checks.unless(NO_TERM, RestRequest.parseNumber(name, value));
                 case "require_alias" -> requireAlias = value.isEmpty() || RestRequest.parseFlag(name, value);
                 case "op_type" -> setOpType(value);
                 // An update reads and writes in one step, so it never has a conflict to retry.
@@ -99,6 +105,7 @@ final class WriteRequest extends DocumentRequest {
                 case UPDATE -> UpdateBody.parse(body, this);
                 case DELETE -> action;
             };
+            if (verb == Verb.CREATE && version != null && version == ONLY_IF_ABSENT) version = null;
             condition = condition();
             if (id == null) id = generateId();
         } catch (SluiceException e) {
@@ -139,7 +146,7 @@ final class WriteRequest extends DocumentRequest {
         if (!external) return compare ? compareAndSet() : Condition.NONE;
         if (compare) throw SluiceException.invalid("compare and write operations can not use versioning");
         if (version == null || version < 0) {
-            throw SluiceException.invalid("illegal version value [" + (version == null ? -3 : version)
+            throw SluiceException.invalid("illegal version value [" + (version == null ? Checks.ANY_VERSION : version)
                     + "] for version type [" + versionType.toUpperCase(Locale.ROOT) + "]");
         }
         return new Condition(

@@ -18,6 +18,7 @@ import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
@@ -25,6 +26,20 @@ import java.util.function.ToLongFunction;
 public final class StatsEndpoint {
     private static final List<String> SECTIONS =
             List.of("docs", "store", "segments", "indexing", "get", "merge", "merges");
+
+    /** The Java client refuses a section that lacks any of these. docs/api.md says that they are always 0. */
+    private static final Map<String, String> NOT_COUNTED = new TreeMap<>(Map.of(
+            "segments", """
+                memory_in_bytes terms_memory_in_bytes stored_fields_memory_in_bytes term_vectors_memory_in_bytes
+                norms_memory_in_bytes points_memory_in_bytes doc_values_memory_in_bytes index_writer_memory_in_bytes
+                version_map_memory_in_bytes fixed_bit_set_memory_in_bytes max_unsafe_auto_id_timestamp""",
+            "indexing", """
+                index_time_in_millis index_current index_failed delete_time_in_millis delete_current
+                throttle_time_in_millis""",
+            "get", "time_in_millis exists_total exists_time_in_millis missing_total missing_time_in_millis current",
+            "merges", """
+                current_docs current_size_in_bytes total total_time_in_millis total_docs total_size_in_bytes
+                total_stopped_time_in_millis total_throttled_time_in_millis total_auto_throttle_in_bytes"""));
 
     private final IndexResolver resolver;
     private final HealthWatch watch;
@@ -126,6 +141,11 @@ public final class StatsEndpoint {
                 .put("noop_update_total", total(primaries, ShardStats::noopTotal));
         json.putObject("get").put("total", total(primaries, ShardStats::getTotal));
         json.putObject("merges").put("current", total(primaries, ShardStats::mergesRunning));
+        NOT_COUNTED.forEach((section, names) -> {
+            for (String name : names.split("\\s+", -1)) json.withObjectProperty(section).put(name, 0);
+        });
+        json.withObjectProperty("segments").putObject("file_sizes");
+        json.withObjectProperty("indexing").put("is_throttled", false);
         return json.retain(figures.sections());
     }
 

@@ -5,17 +5,29 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.rest.IndexExpression;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What the bodies of a snapshot and of a restore have in common. */
 final class SnapshotBodies {
     private static final List<String> FIELDS =
-            List.of("indices", "ignore_unavailable", "include_global_state", "partial");
+            List.of("indices", "ignore_unavailable", "expand_wildcards", "include_global_state", "partial");
+
+    /** The high-level Java client always writes these. The path names the repository and the snapshot. */
+    private static final List<String> IGNORED = List.of("repository", "snapshot", "allow_no_indices", "ignore_throttled");
+
+    /** And these, whose other values would ask for what does not exist here. */
+    private static final Map<String, String> DEFAULTS =
+            Map.of("settings", "{}", "storage_type", "\"local\"", "alias_write_index_policy", "\"preserve\"");
 
     private SnapshotBodies() {}
 
     /** Nothing but indices has any state, so {@code include_global_state} changes nothing. */
     static ObjectNode check(ObjectNode body, String what, String... moreFields) {
+        body.remove(IGNORED);
+        DEFAULTS.forEach((field, value) -> {
+            if (body.path(field).toString().equals(value)) body.remove(field);
+        });
         Bodies.object(
                 body,
                 what,
@@ -32,7 +44,7 @@ final class SnapshotBodies {
         List<String> parts = words(body, "indices");
         boolean lenient = flag(body, "ignore_unavailable", false);
         boolean all = parts.isEmpty() || parts.equals(List.of("*")) || parts.equals(List.of("_all"));
-        return new IndexExpression(parts, lenient, lenient || all, true, true);
+        return new IndexExpression(parts, lenient, lenient || all, true, true).expanding(words(body, "expand_wildcards"));
     }
 
     static boolean flag(ObjectNode body, String field, boolean fallback) {
