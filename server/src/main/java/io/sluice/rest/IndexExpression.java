@@ -73,15 +73,22 @@ public record IndexExpression(
     /** With each option that the request gives in place of this one's. */
     public IndexExpression withOptions(RestRequest request) {
         return new IndexExpression(
-                parts,
-                request.flag("ignore_unavailable", ignoreUnavailable),
-                request.flag("allow_no_indices", allowNoIndices),
-                expandOpen, expandClosed).expanding(request.list("expand_wildcards"));
+                        parts,
+                        request.flag("ignore_unavailable", ignoreUnavailable),
+                        request.flag("allow_no_indices", allowNoIndices),
+                        expandOpen,
+                        expandClosed)
+                .expanding(request.list("expand_wildcards"));
     }
 
     /** With the values of {@code expand_wildcards}, if there are any. */
     public IndexExpression expanding(List<String> states) {
-        return new IndexExpression(parts, ignoreUnavailable, allowNoIndices, expands(states, "open", expandOpen), expands(states, "closed", expandClosed));
+        return new IndexExpression(
+                parts,
+                ignoreUnavailable,
+                allowNoIndices,
+                expands(states, "open", expandOpen),
+                expands(states, "closed", expandClosed));
     }
 
     /** No index is hidden, so {@code hidden} adds nothing. */

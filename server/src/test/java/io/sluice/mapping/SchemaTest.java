@@ -90,7 +90,8 @@ class SchemaTest {
     @Test
     void anOptionThatIsNullRemovesNothing() {
         Schema strict = BASE.merge(json("{'dynamic': 'strict', '_meta': {'v': 1}}"));
-        ObjectNode nulls = json("{'dynamic': null, '_meta': null, 'properties': {'title': {'type': 'text', 'fields': null}}}");
+        ObjectNode nulls =
+                json("{'dynamic': null, '_meta': null, 'properties': {'title': {'type': 'text', 'fields': null}}}");
         assertThat(strict.merge(nulls).mappings()).isEqualTo(strict.mappings());
     }
 

@@ -46,7 +46,8 @@ final class GetRequest extends DocumentRequest {
             case "_index" -> index = text(name, value);
             case "_id" -> id = text(name, value);
             case "routing" -> routing = text(name, value);
-            case "version" -> version = Checks.unless(Checks.ANY_VERSION, RestRequest.parseNumber(name, text(name, value)));
+            case "version" ->
+                version = Checks.unless(Checks.ANY_VERSION, RestRequest.parseNumber(name, text(name, value)));
             case "version_type" -> Checks.versionType(text(name, value));
             case "_source" -> sourceFilter = SourceFilter.fromJson(value);
             case "stored_fields" ->

@@ -22,8 +22,8 @@ final class UpdateBody {
         if (body.length() == 0) throw SluiceException.invalid("script or doc is missing");
         byte[] changes = null;
         byte[] upsert = null;
-        boolean docAsUpsert = false;
-        boolean detectNoop = true;
+        boolean docAsUpsert = request.docAsUpsert;
+        boolean detectNoop = request.detectNoop;
         for (Map.Entry<String, RawJson> member : body.members().entrySet()) {
             String key = member.getKey();
             RawJson value = member.getValue();

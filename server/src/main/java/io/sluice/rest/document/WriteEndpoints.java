@@ -52,7 +52,7 @@ final class WriteEndpoints {
                         .on("POST", "/{index}/_update/{id}")
                         .params(CONDITIONS)
                         .params(SOURCE)
-                        .params("retry_on_conflict", "require_alias")
+                        .params("retry_on_conflict", "require_alias", "doc_as_upsert", "detect_noop")
                         .body()
                         .to(request -> single(Verb.UPDATE, request)),
                 route("delete")
@@ -75,6 +75,8 @@ final class WriteEndpoints {
     private CompletableFuture<RestResponse> single(Verb verb, RestRequest request) {
         WriteRequest write = fromUrl(verb, request, request.sourceFilter());
         write.id = request.param("id");
+        write.docAsUpsert = request.flag("doc_as_upsert", false);
+        write.detectNoop = request.flag("detect_noop", true);
         write.finish(RawJson.of(verb == Verb.INDEX || verb == Verb.CREATE ? request.requiredBody() : request.body()));
         boolean forced = refresh(request) == Refresh.NOW;
         return send(

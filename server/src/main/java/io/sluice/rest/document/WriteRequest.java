@@ -38,6 +38,11 @@ final class WriteRequest extends DocumentRequest {
     private static final long NO_SEQ_NO = -2;
     private static final long NO_TERM = 0;
 
+    /** What a URL says of an update, which its body may overrule. */
+    boolean docAsUpsert;
+
+    boolean detectNoop = true;
+
     private Verb verb;
     private Operation.Action action = new Operation.Delete();
     private Condition condition = Condition.NONE;

@@ -142,7 +142,8 @@ public final class StatsEndpoint {
         json.putObject("get").put("total", total(primaries, ShardStats::getTotal));
         json.putObject("merges").put("current", total(primaries, ShardStats::mergesRunning));
         NOT_COUNTED.forEach((section, names) -> {
-            for (String name : names.split("\\s+", -1)) json.withObjectProperty(section).put(name, 0);
+            for (String name : names.split("\\s+", -1))
+                json.withObjectProperty(section).put(name, 0);
         });
         json.withObjectProperty("segments").putObject("file_sizes");
         json.withObjectProperty("indexing").put("is_throttled", false);

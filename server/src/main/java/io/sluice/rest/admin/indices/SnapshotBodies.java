@@ -14,7 +14,8 @@ final class SnapshotBodies {
             List.of("indices", "ignore_unavailable", "expand_wildcards", "include_global_state", "partial");
 
     /** The high-level Java client always writes these. The path names the repository and the snapshot. */
-    private static final List<String> IGNORED = List.of("repository", "snapshot", "allow_no_indices", "ignore_throttled");
+    private static final List<String> IGNORED =
+            List.of("repository", "snapshot", "allow_no_indices", "ignore_throttled");
 
     /** And these, whose other values would ask for what does not exist here. */
     private static final Map<String, String> DEFAULTS =
@@ -44,7 +45,8 @@ final class SnapshotBodies {
         List<String> parts = words(body, "indices");
         boolean lenient = flag(body, "ignore_unavailable", false);
         boolean all = parts.isEmpty() || parts.equals(List.of("*")) || parts.equals(List.of("_all"));
-        return new IndexExpression(parts, lenient, lenient || all, true, true).expanding(words(body, "expand_wildcards"));
+        return new IndexExpression(parts, lenient, lenient || all, true, true)
+                .expanding(words(body, "expand_wildcards"));
     }
 
     static boolean flag(ObjectNode body, String field, boolean fallback) {

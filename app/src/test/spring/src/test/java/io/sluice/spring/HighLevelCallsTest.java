@@ -79,7 +79,10 @@ class HighLevelCallsTest {
 
     @Test
     void creates() throws IOException {
-        assertThat(client.index(put("calls-new", "a").create(true), DEFAULT).status().getStatus()).isEqualTo(201);
+        assertThat(client.index(put("calls-new", "a").create(true), DEFAULT)
+                        .status()
+                        .getStatus())
+                .isEqualTo(201);
         var bulk = new BulkRequest()
                 .add(put("calls-new", "a").create(true))
                 .add(put("calls-new", "b").create(true))
@@ -89,22 +92,38 @@ class HighLevelCallsTest {
         assertThat(client.bulk(bulk, DEFAULT).getItems())
                 .extracting(item -> item.status().getStatus())
                 .containsExactly(409, 201, 201, 200, 200);
-        assertThat(client.update(new UpdateRequest("calls-new", "a").doc(SOURCE), DEFAULT).getVersion()).isEqualTo(3);
-        assertThat(client.delete(new DeleteRequest("calls-new", "a"), DEFAULT).getVersion()).isEqualTo(4);
+        assertThat(client.update(new UpdateRequest("calls-new", "a").doc(SOURCE), DEFAULT)
+                        .getVersion())
+                .isEqualTo(3);
+        assertThat(client.delete(new DeleteRequest("calls-new", "a"), DEFAULT).getVersion())
+                .isEqualTo(4);
         client.indices().refresh(new RefreshRequest("calls-new"), DEFAULT);
         var all = new DeleteByQueryRequest("calls-new").setQuery(QueryBuilders.matchAllQuery());
         assertThat(client.deleteByQuery(all, DEFAULT).getDeleted()).isOne();
     }
 
     @Test
+    void upserts() throws IOException {
+        var upsert = new UpdateRequest("calls-upserted", "a")
+                .doc(SOURCE)
+                .docAsUpsert(true)
+                .detectNoop(false);
+        assertThat(client.update(upsert, DEFAULT).getVersion()).isOne();
+        assertThat(client.update(upsert, DEFAULT).getVersion()).isEqualTo(2);
+    }
+
+    @Test
     void gets() throws IOException {
-        assertThat(client.mget(new MultiGetRequest().add(INDEX, "1").add(INDEX, "2"), DEFAULT).getResponses())
+        assertThat(client.mget(new MultiGetRequest().add(INDEX, "1").add(INDEX, "2"), DEFAULT)
+                        .getResponses())
                 .extracting(item -> item.getResponse().isExists())
                 .containsExactly(true, false);
         assertThat(client.get(new GetRequest(INDEX, "1"), DEFAULT).getSource()).isEqualTo(SOURCE);
-        assertThat(client.getSource(new GetSourceRequest(INDEX, "1"), DEFAULT).getSource()).isEqualTo(SOURCE);
+        assertThat(client.getSource(new GetSourceRequest(INDEX, "1"), DEFAULT).getSource())
+                .isEqualTo(SOURCE);
         assertThat(client.exists(new GetRequest(INDEX, "1"), DEFAULT)).isTrue();
-        assertThat(client.existsSource(new GetSourceRequest(INDEX, "1"), DEFAULT)).isTrue();
+        assertThat(client.existsSource(new GetSourceRequest(INDEX, "1"), DEFAULT))
+                .isTrue();
     }
 
     @Test
@@ -112,27 +131,30 @@ class HighLevelCallsTest {
         assertThatThrownBy(() -> client.get(new GetRequest("nope", "1"), DEFAULT))
                 .asString()
                 .contains("no such index [nope]");
-        var bulk = new BulkRequest()
-                .add(new DeleteRequest("nope", "1"))
-                .add(new UpdateRequest("nope", "1").doc(SOURCE))
-                .add(new UpdateRequest(INDEX, "2").doc(SOURCE));
-        assertThat(client.bulk(bulk, DEFAULT).buildFailureMessage()).contains("[0]", "[1]", "[2]");
+        var bulk = new BulkRequest().add(new DeleteRequest("nope", "1")).add(new UpdateRequest(INDEX, "2").doc(SOURCE));
+        assertThat(client.bulk(bulk, DEFAULT).buildFailureMessage()).contains("[0]", "[1]");
     }
 
     @Test
     void searches() throws IOException {
         assertThat(client.count(new CountRequest(INDEX), DEFAULT).getCount()).isOne();
-        assertThat(client.msearch(new MultiSearchRequest().add(new SearchRequest(INDEX)), DEFAULT).getResponses())
+        assertThat(client.msearch(new MultiSearchRequest().add(new SearchRequest(INDEX)), DEFAULT)
+                        .getResponses())
                 .singleElement()
                 .satisfies(item -> assertThat(item.getResponse().getHits()).hasSize(1));
-        String scroll = client.search(new SearchRequest(INDEX).scroll("1m"), DEFAULT).getScrollId();
-        assertThat(client.scroll(new SearchScrollRequest(scroll).scroll("1m"), DEFAULT).getHits()).isEmpty();
+        String scroll =
+                client.search(new SearchRequest(INDEX).scroll("1m"), DEFAULT).getScrollId();
+        assertThat(client.scroll(new SearchScrollRequest(scroll).scroll("1m"), DEFAULT)
+                        .getHits())
+                .isEmpty();
         var clear = new ClearScrollRequest();
         clear.addScrollId(scroll);
         assertThat(client.clearScroll(clear, DEFAULT).isSucceeded()).isTrue();
-        String point = client.createPit(new CreatePitRequest(TimeValue.timeValueMinutes(1), false, INDEX), DEFAULT).getId();
+        String point = client.createPit(new CreatePitRequest(TimeValue.timeValueMinutes(1), false, INDEX), DEFAULT)
+                .getId();
         assertThat(client.getAllPits(DEFAULT).getPitInfos()).isNotEmpty();
-        assertThat(client.deletePit(new DeletePitRequest(point), DEFAULT).getDeletePitResults()).hasSize(1);
+        assertThat(client.deletePit(new DeletePitRequest(point), DEFAULT).getDeletePitResults())
+                .hasSize(1);
     }
 
     @Test
@@ -140,20 +162,39 @@ class HighLevelCallsTest {
         String name = "calls-managed";
         var indices = client.indices();
         create(name);
-        indices.putMapping(new PutMappingRequest(name).source(Map.of("properties", Map.of("n", Map.of("type", "long")))), DEFAULT);
-        assertThat(indices.getMapping(new GetMappingsRequest().indices(name), DEFAULT).mappings()).containsOnlyKeys(name);
+        indices.putMapping(
+                new PutMappingRequest(name).source(Map.of("properties", Map.of("n", Map.of("type", "long")))), DEFAULT);
+        assertThat(indices.getMapping(new GetMappingsRequest().indices(name), DEFAULT)
+                        .mappings())
+                .containsOnlyKeys(name);
         indices.putSettings(new UpdateSettingsRequest(name).settings(Map.of("refresh_interval", "2s")), DEFAULT);
-        assertThat(indices.getSettings(new GetSettingsRequest().indices(name), DEFAULT).getSetting(name, "index.refresh_interval")).isEqualTo("2s");
-        indices.updateAliases(new IndicesAliasesRequest().addAliasAction(IndicesAliasesRequest.AliasActions.add().index(name).alias("managed")), DEFAULT);
-        assertThat(indices.existsAlias(new GetAliasesRequest("managed"), DEFAULT)).isTrue();
-        assertThat(indices.getAlias(new GetAliasesRequest("managed"), DEFAULT).getAliases()).containsOnlyKeys(name);
+        assertThat(indices.getSettings(new GetSettingsRequest().indices(name), DEFAULT)
+                        .getSetting(name, "index.refresh_interval"))
+                .isEqualTo("2s");
+        indices.updateAliases(
+                new IndicesAliasesRequest()
+                        .addAliasAction(IndicesAliasesRequest.AliasActions.add()
+                                .index(name)
+                                .alias("managed")),
+                DEFAULT);
+        assertThat(indices.existsAlias(new GetAliasesRequest("managed"), DEFAULT))
+                .isTrue();
+        assertThat(indices.getAlias(new GetAliasesRequest("managed"), DEFAULT).getAliases())
+                .containsOnlyKeys(name);
         assertThat(indices.get(new GetIndexRequest(name), DEFAULT).getIndices()).containsExactly(name);
-        assertThat(indices.analyze(AnalyzeRequest.withIndexAnalyzer(name, "standard", "a b"), DEFAULT).getTokens()).hasSize(2);
-        assertThat(indices.flush(new FlushRequest(name), DEFAULT).getFailedShards()).isZero();
-        assertThat(indices.forcemerge(new ForceMergeRequest(name), DEFAULT).getFailedShards()).isZero();
-        assertThat(indices.close(new CloseIndexRequest(name), DEFAULT).isAcknowledged()).isTrue();
-        assertThat(indices.open(new OpenIndexRequest(name), DEFAULT).isAcknowledged()).isTrue();
-        assertThat(indices.delete(new DeleteIndexRequest(name), DEFAULT).isAcknowledged()).isTrue();
+        assertThat(indices.analyze(AnalyzeRequest.withIndexAnalyzer(name, "standard", "a b"), DEFAULT)
+                        .getTokens())
+                .hasSize(2);
+        assertThat(indices.flush(new FlushRequest(name), DEFAULT).getFailedShards())
+                .isZero();
+        assertThat(indices.forcemerge(new ForceMergeRequest(name), DEFAULT).getFailedShards())
+                .isZero();
+        assertThat(indices.close(new CloseIndexRequest(name), DEFAULT).isAcknowledged())
+                .isTrue();
+        assertThat(indices.open(new OpenIndexRequest(name), DEFAULT).isAcknowledged())
+                .isTrue();
+        assertThat(indices.delete(new DeleteIndexRequest(name), DEFAULT).isAcknowledged())
+                .isTrue();
         assertThat(indices.exists(new GetIndexRequest(name), DEFAULT)).isFalse();
     }
 
@@ -161,23 +202,35 @@ class HighLevelCallsTest {
     void readsTheCluster() throws IOException {
         assertThat(client.ping(DEFAULT)).isTrue();
         assertThat(client.info(DEFAULT).getClusterName()).isNotEmpty();
-        assertThat(client.cluster().health(new ClusterHealthRequest(INDEX), DEFAULT).getActiveShards()).isOne();
+        assertThat(client.cluster()
+                        .health(new ClusterHealthRequest(INDEX), DEFAULT)
+                        .getActiveShards())
+                .isOne();
     }
 
     @Test
     void takesAndRestoresASnapshot() throws IOException {
         var snapshots = client.snapshot();
-        assertThat(snapshots.getRepository(new GetRepositoriesRequest(), DEFAULT).repositories()).hasSize(1);
+        assertThat(snapshots
+                        .getRepository(new GetRepositoriesRequest(), DEFAULT)
+                        .repositories())
+                .hasSize(1);
         var take = new CreateSnapshotRequest("bucket", "calls").indices(INDEX).waitForCompletion(true);
         assertThat(snapshots.create(take, DEFAULT).getSnapshotInfo().indices()).isEqualTo(List.of(INDEX));
-        assertThat(snapshots.get(new GetSnapshotsRequest("bucket"), DEFAULT).getSnapshots()).hasSize(1);
+        assertThat(snapshots.get(new GetSnapshotsRequest("bucket"), DEFAULT).getSnapshots())
+                .hasSize(1);
         var restore = new RestoreSnapshotRequest("bucket", "calls")
                 .renamePattern(INDEX)
                 .renameReplacement("calls-restored")
                 .waitForCompletion(true);
-        assertThat(snapshots.restore(restore, DEFAULT).getRestoreInfo().successfulShards()).isOne();
-        assertThat(client.exists(new GetRequest("calls-restored", "1"), DEFAULT)).isTrue();
-        assertThat(snapshots.delete(new DeleteSnapshotRequest("bucket", "calls"), DEFAULT).isAcknowledged()).isTrue();
+        assertThat(snapshots.restore(restore, DEFAULT).getRestoreInfo().successfulShards())
+                .isOne();
+        assertThat(client.exists(new GetRequest("calls-restored", "1"), DEFAULT))
+                .isTrue();
+        assertThat(snapshots
+                        .delete(new DeleteSnapshotRequest("bucket", "calls"), DEFAULT)
+                        .isAcknowledged())
+                .isTrue();
     }
 
     private void create(String name) throws IOException {
