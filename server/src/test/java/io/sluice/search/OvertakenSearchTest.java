@@ -114,6 +114,15 @@ class OvertakenSearchTest {
     }
 
     @Test
+    void aPartialSearchWaitsToLearnWhyItsShardsLeftTheLayout() {
+        rig.layout().shards().clear();
+        CompletableFuture<RestResponse> waiting =
+                client.send("search", "index=it*&allow_partial_search_results=true", "");
+        deleteTheIndex();
+        assertThat(RigNode.leave(waiting).at("/_shards/total")).hasToString("0");
+    }
+
+    @Test
     void aWildcardLeavesOutAnIndexThatOnlyOtherNodesKnowToBeDeleted() {
         client.catalog.holdBack();
         deleteTheIndex();

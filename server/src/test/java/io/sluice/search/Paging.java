@@ -65,7 +65,8 @@ record Paging(SearchRig rig, Random random) {
         String id = page.path("_scroll_id").asText();
         while (!SearchRig.ids(page).isEmpty() && seen.size() <= matches.size()) {
             seen.addAll(SearchRig.ids(page));
-            page = pick(rig.nodes()).request("scroll", "scroll_id=" + id, "");
+            page = pick(rig.nodes())
+                    .request("scroll", "scroll_id=" + page.path("_scroll_id").asText(), "");
             assertThat(page.at("/hits/total/value").asInt(-1)).as("%s", page).isEqualTo(matches.size());
         }
         assertThat(seen)

@@ -7,19 +7,24 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.Errors;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
+import io.sluice.rest.Survivors;
 import io.sluice.write.Condition;
 import io.sluice.write.Document;
 import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Routing;
+import io.sluice.write.SeqNos;
+import io.sluice.write.message.ShardReply;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
-import io.sluice.write.route.WriteRouter.Results;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +59,10 @@ final class DeleteByQuery {
     private static final int MAX_REFUSED_SECONDS = 90;
 
     private final WriteRouter router;
+    private final IndexResolver resolver;
+    private final IndexExpression expression;
+    private final Survivors survivors;
+    private final MemoryClaim memory;
     private final JsonNode query;
     private final List<String> routing;
     private final long maxDocs;
@@ -62,16 +71,15 @@ final class DeleteByQuery {
     private final Duration timeout;
     private final long startMillis = System.currentTimeMillis();
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
-    private int status = 200;
     private long total;
     private long deleted;
     private long batches;
     private long conflicts;
     private long retries;
 
-    private record Shard(IndexMetadata index, ShardId id, JsonNode query, CompletableFuture<Results> start) {}
+    private record Shard(IndexMetadata index, ShardId id, CompletableFuture<SeqNos> matches) {}
 
-    DeleteByQuery(WriteRouter router, RestRequest request) {
+    DeleteByQuery(WriteRouter router, IndexResolver resolver, RestRequest request) {
         ObjectNode body = request.json();
         body.fieldNames().forEachRemaining(key -> {
             if (!List.of("query", "max_docs", "conflicts").contains(key) && !isClientsDefault(key, body))
@@ -87,6 +95,10 @@ final class DeleteByQuery {
         request.onlyDefault("requests_per_second", "-1", "-1.0");
         this.timeout = request.duration("timeout", WriteRouter.MAX_WAIT);
         this.router = router;
+        this.resolver = resolver;
+        this.expression = IndexExpression.explicit(request).withOptions(request);
+        this.survivors = new Survivors(resolver, expression);
+        this.memory = request.memory();
         this.query = body.get("query");
         this.routing = request.routingKeys();
         this.maxDocs = request.number(
@@ -108,32 +120,38 @@ final class DeleteByQuery {
         return key.equals("_source") || (key.equals("size") && body.has("_source"));
     }
 
-    CompletableFuture<RestResponse> start(CompletableFuture<List<IndexTarget>> targets) {
+    CompletableFuture<RestResponse> start() {
         CompletableFuture<RestResponse> answer = new CompletableFuture<>();
+        memory.holdUntil(answer);
         Thread.startVirtualThread(() -> {
             try {
-                answer.complete(run(targets.join()));
+                answer.complete(run());
             } catch (RuntimeException | InterruptedException e) {
                 answer.completeExceptionally(e);
             }
         });
-        return answer;
+        // It goes on without its client, and so must its claim.
+        return answer.copy();
     }
 
-    private RestResponse run(List<IndexTarget> targets) throws InterruptedException {
-        targets.forEach(IndexTarget::requireWritable);
-        List<Shard> shards = targets.stream().flatMap(this::begin).toList();
-        // A query that any shard refuses deletes nothing.
-        shards.forEach(shard -> documents(shard.start().join()));
+    private RestResponse run() throws InterruptedException {
+        List<Shard> shards = choose();
         for (Shard shard : shards) {
             try {
-                if (!shard.start().join().outcomes().isEmpty()) empty(shard);
+                empty(shard);
             } catch (SluiceException | CompletionException e) {
                 fail(shard, null, Errors.explain(e));
             }
         }
-        if (refresh)
-            router.refresh(targets.stream().map(IndexTarget::index).toList()).join();
+        try {
+            List<IndexMetadata> indices =
+                    shards.stream().map(Shard::index).distinct().toList();
+            if (!indices.stream().allMatch(this::exists))
+                indices = survivors.among(indices).join();
+            if (refresh) survivors.apply(indices, router::refresh).join();
+        } catch (CompletionException e) {
+            note(String.join(",", expression.parts()), null, Errors.explain(e));
+        }
         ObjectNode body = Json.object()
                 .put("took", System.currentTimeMillis() - startMillis)
                 .put("timed_out", false)
@@ -147,45 +165,86 @@ final class DeleteByQuery {
                 .put("requests_per_second", -1.0)
                 .put("throttled_until_millis", 0)
                 .set("failures", failures);
-        // A 429 would say that nothing was deleted.
-        return RestResponse.json(status == 429 && deleted > 0 ? 503 : status, body);
+        return RestResponse.json(status(), body);
     }
 
-    /** Asks every shard at once where it stands, so that nothing written later is deleted. */
+    /** A 4xx says that nothing was deleted. Only a conflict's does not, since OpenSearch's clients act on that status. */
+    private int status() {
+        return deleted > 0
+                        && failures.valueStream()
+                                .map(failure -> failure.path("status").asInt())
+                                .anyMatch(code -> code != 409)
+                ? Math.max(503, highestStatus())
+                : highestStatus();
+    }
+
+    private int highestStatus() {
+        return failures.valueStream()
+                .mapToInt(failure -> failure.path("status").asInt())
+                .max()
+                .orElse(200);
+    }
+
+    /**
+     * Has every shard choose its documents before any is deleted, so that a query that one refuses deletes nothing. It starts again
+     * from the names if that loses an index.
+     */
+    private List<Shard> choose() {
+        while (true) {
+            List<IndexTarget> targets = resolver.resolve(expression).join();
+            targets.forEach(IndexTarget::requireWritable);
+            List<Shard> shards = targets.stream().flatMap(this::begin).toList();
+            try {
+                shards.forEach(shard -> shard.matches().join());
+                return shards;
+            } catch (CompletionException e) {
+                boolean lost = !targets.stream().map(IndexTarget::index).allMatch(this::exists);
+                if (!lost || System.currentTimeMillis() - startMillis > WriteRouter.MAX_WAIT.toMillis()) throw e;
+            }
+        }
+    }
+
+    private boolean exists(IndexMetadata index) {
+        return resolver.cached().byUuid(index.uuid()) != null;
+    }
+
     private Stream<Shard> begin(IndexTarget target) {
         IndexMetadata index = target.index();
-        ObjectNode filtered = Json.object();
-        ArrayNode filters = filtered.putObject("bool").putArray("filter").add(query);
-        if (target.filter() != null) filters.add(target.filter());
         List<String> keys = target.searchRouting(routing);
         Stream<ShardId> ids = keys.isEmpty()
                 ? index.shardIds().stream()
                 : keys.stream()
                         .map(key -> index.shard(Routing.shardOf(index, key)))
                         .distinct();
-        return ids.map(id -> new Shard(
-                index,
-                id,
-                filtered,
-                router.find(index, id, new Matches(filtered, startMillis, -1, Long.MAX_VALUE, 1))));
+        Matches matches = new Matches.OfQuery(query, target.filter(), startMillis);
+        return ids.map(
+                id -> new Shard(index, id, router.find(index, id, matches).thenApply(this::keep)));
+    }
+
+    private SeqNos keep(ShardReply reply) {
+        if (!(reply instanceof ShardReply.Chosen(SeqNos matches)))
+            throw ((Outcome.Failed) outcomes(reply).getFirst()).cause();
+        memory.add(matches.memoryBytes());
+        return matches;
+    }
+
+    private static List<Outcome> outcomes(ShardReply reply) {
+        return ((ShardReply.Done) reply).outcomes();
     }
 
     private void empty(Shard shard) throws InterruptedException {
-        long through = shard.start().join().token().seqNo(shard.id());
-        long after = -1;
-        while (deleted < maxDocs && failures.isEmpty()) {
-            int size = (int) Math.min(PAGE, maxDocs - deleted);
-            List<Document> page = documents(router.find(
-                            shard.index(), shard.id(), new Matches(shard.query(), startMillis, after, through, size))
-                    .join());
-            if (page.isEmpty()) return;
+        SeqNos.Cursor left = shard.matches().join().cursor();
+        while (left.hasNext() && deleted < maxDocs && failures.isEmpty() && exists(shard.index())) {
+            Matches next = new Matches.Numbered(left.next((int) Math.min(PAGE, maxDocs - deleted)));
+            List<Item> page = outcomes(
+                            router.find(shard.index(), shard.id(), next).join())
+                    .stream()
+                    .map(found -> deletion(shard, ((Outcome.Found) found).document()))
+                    .toList();
+            if (page.isEmpty()) continue;
             total += page.size();
             batches++;
-            delete(
-                    shard,
-                    page.stream().map(document -> deletion(shard, document)).toList());
-            if (page.size() < size) return;
-            after = page.getLast().revision().seqNo();
+            delete(shard, page);
         }
     }
 
@@ -234,20 +293,16 @@ final class DeleteByQuery {
         }
     }
 
+    /** What a deleted index fails with is no failure, since its documents are gone too. Its name is judged at the end. */
     private void fail(Shard shard, @Nullable String id, SluiceException cause) {
-        status = Math.max(status, cause.status());
+        if (exists(shard.index())) note(shard.index().name(), id, cause);
+    }
+
+    private void note(String index, @Nullable String id, SluiceException cause) {
         failures.addObject()
-                .put("index", shard.index().name())
+                .put("index", index)
                 .put("id", id)
                 .put("status", cause.status())
                 .set("cause", Errors.cause(cause));
-    }
-
-    private static List<Document> documents(Results results) {
-        if (!results.outcomes().isEmpty() && results.outcomes().getFirst() instanceof Outcome.Failed failed)
-            throw failed.cause();
-        return results.outcomes().stream()
-                .map(outcome -> ((Outcome.Found) outcome).document())
-                .toList();
     }
 }

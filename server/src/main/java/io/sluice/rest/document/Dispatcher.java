@@ -1,7 +1,6 @@
 package io.sluice.rest.document;
 
 import io.sluice.catalog.Catalog;
-import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.mapping.Schemas;
@@ -10,12 +9,14 @@ import io.sluice.rest.Errors;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
+import io.sluice.rest.Survivors;
 import io.sluice.write.Outcome;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,7 +40,7 @@ final class Dispatcher {
     /** More items than this are not worked through on an I/O thread. */
     private static final int FEW_ITEMS = 1000;
 
-    /** How often a write follows an alias that has changed again. */
+    /** How often a request follows an alias that has changed again. */
     private static final int MAX_REDIRECTS = 5;
 
     private final WriteRouter router;
@@ -63,7 +64,7 @@ final class Dispatcher {
         Queue<FirstWrites> firsts = new ConcurrentLinkedQueue<>();
         Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
         byIndex.forEach((name, own) -> targets.put(name, resolver.forWrite(name).exceptionallyComposeAsync(failure -> {
-            if (!isMissingIndex(failure)) return CompletableFuture.failedFuture(failure);
+            if (!Survivors.lostAnIndex(failure)) return CompletableFuture.failedFuture(failure);
             FirstWrites first = new FirstWrites(name, own);
             firsts.add(first);
             return first.create(creator);
@@ -92,8 +93,8 @@ final class Dispatcher {
                         : CompletableFuture.completedFuture(token));
     }
 
-    private static boolean isMisdirected(WriteRequest write) {
-        return write.item != null && WriteRouter.isMisdirected(write.outcome);
+    private static boolean isMisdirected(DocumentRequest request) {
+        return request.item != null && WriteRouter.isMisdirected(request.outcome);
     }
 
     /** Looks the names of misdirected writes up again. It creates no index, since the one that is missing was just deleted. */
@@ -121,24 +122,43 @@ final class Dispatcher {
         return targets;
     }
 
-    private static boolean isMissingIndex(Throwable failure) {
-        return Failures.unwrap(failure) instanceof SluiceException known
-                && known.type().equals(SluiceException.INDEX_NOT_FOUND);
+    CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
+        Function<List<Item>, CompletableFuture<WriteRouter.Results>> read =
+                items -> router.execute(items, Refresh.NO, WriteRouter.MAX_WAIT, memory);
+        return get(gets, resolver::single, refreshFirst ? items -> afterRefresh(items, read) : read, MAX_REDIRECTS);
     }
 
-    CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
+    /** A get whose index is deleted under it looks its name up again, since an alias may lead to another by now. */
+    private CompletableFuture<Token> get(
+            List<GetRequest> gets,
+            Function<String, CompletableFuture<IndexTarget>> lookUp,
+            Function<List<Item>, CompletableFuture<WriteRouter.Results>> sender,
+            int redirects) {
         Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
-        for (GetRequest get : gets) targets.computeIfAbsent(get.index, resolver::single);
+        for (GetRequest get : gets) targets.computeIfAbsent(get.index, lookUp);
         return settled(targets)
-                .thenComposeAsync(
-                        _ -> execute(gets, targets, items -> {
-                            CompletableFuture<Void> ready = refreshFirst
-                                    ? router.refreshShardsOf(items)
-                                    : CompletableFuture.completedFuture(null);
-                            return ready.thenCompose(
-                                    _ -> router.execute(items, Refresh.NO, WriteRouter.MAX_WAIT, memory));
-                        }),
-                        executorFor(gets));
+                .thenComposeAsync(_ -> execute(gets, targets, sender), executorFor(gets))
+                .thenCompose(token -> {
+                    List<GetRequest> lost =
+                            gets.stream().filter(Dispatcher::isMisdirected).toList();
+                    if (lost.isEmpty() || redirects == 0) return CompletableFuture.completedFuture(token);
+                    lost.forEach(GetRequest::unresolve);
+                    CompletableFuture<Catalog> latest = resolver.latest();
+                    return get(lost, name -> latest.thenCompose(_ -> resolver.single(name)), sender, redirects - 1)
+                            .thenApply(token::merge);
+                });
+    }
+
+    /** A refresh that loses an index says nothing of the others, so every item then counts as misdirected. */
+    private CompletableFuture<WriteRouter.Results> afterRefresh(
+            List<Item> items, Function<List<Item>, CompletableFuture<WriteRouter.Results>> read) {
+        return router.refreshShardsOf(items)
+                .thenCompose(_ -> read.apply(items))
+                .exceptionallyCompose(failure -> Survivors.lostAnIndex(failure)
+                        ? CompletableFuture.completedFuture(new WriteRouter.Results(
+                                Collections.nCopies(items.size(), new Outcome.Failed(Errors.explain(failure))),
+                                Token.EMPTY))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private static void checkAlias(WriteRequest write, CompletableFuture<IndexTarget> target) {

@@ -34,9 +34,7 @@ public final class DocumentEndpoints {
                 .params(DeleteByQuery.PARAMS)
                 .params(IndexExpression.PARAMS)
                 .body()
-                .to(request -> new DeleteByQuery(router, withTree(request))
-                        .start(resolver.resolve(
-                                IndexExpression.explicit(request).withOptions(request)))));
+                .to(request -> new DeleteByQuery(router, resolver, withTree(request)).start()));
     }
 
     private static RestRequest withTree(RestRequest request) {

@@ -9,6 +9,7 @@ import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
+import io.sluice.rest.Survivors;
 import io.sluice.security.Role;
 import io.sluice.write.route.WriteRouter;
 import java.util.List;
@@ -37,7 +38,11 @@ final class PublishEndpoints {
     }
 
     private CompletableFuture<RestResponse> refresh(RestRequest request) {
-        return indices(request).thenCompose(indices -> router.refresh(indices).thenApply(_ -> done(indices)));
+        IndexExpression expression = IndexExpression.of(request);
+        return resolver.resolve(expression)
+                .thenCompose(targets -> new Survivors(resolver, expression)
+                        .apply(targets.stream().map(IndexTarget::index).toList(), router::refresh))
+                .thenApply(PublishEndpoints::done);
     }
 
     private CompletableFuture<RestResponse> flush(RestRequest request) {
@@ -45,11 +50,6 @@ final class PublishEndpoints {
             throw SluiceException.invalid("wait_if_ongoing must be true for a force flush");
         }
         return refresh(request);
-    }
-
-    private CompletableFuture<List<IndexMetadata>> indices(RestRequest request) {
-        return resolver.resolve(IndexExpression.of(request))
-                .thenApply(targets -> targets.stream().map(IndexTarget::index).toList());
     }
 
     private static RestResponse done(List<IndexMetadata> indices) {

@@ -70,7 +70,7 @@ final class FixedViewEndpoints {
                 Route.named("delete_pit", Role.READ)
                         .on("DELETE", "/_search/point_in_time")
                         .body()
-                        .to(request -> closePointsInTime(ids(request, "pit_id"), request.user())),
+                        .to(request -> closePointsInTime(ids(request, Kind.POINT_IN_TIME, "pit_id"), request.user())),
                 Route.named("delete_all_pits", Role.READ)
                         .on("DELETE", "/_search/point_in_time/_all")
                         .to(request -> closePointsInTime(List.of(ALL), request.user())),
@@ -128,11 +128,13 @@ final class FixedViewEndpoints {
     }
 
     private CompletableFuture<RestResponse> clearScrolls(RestRequest request) {
-        return close(Kind.SCROLL, ids(request, "scroll_id"), request.user()).thenApply(closed -> {
-            int freed = Collections.frequency(closed.values(), true);
-            return RestResponse.json(
-                    freed == 0 ? 404 : 200, Json.object().put("succeeded", true).put("num_freed", freed));
-        });
+        return close(Kind.SCROLL, ids(request, Kind.SCROLL, "scroll_id"), request.user())
+                .thenApply(closed -> {
+                    int freed = Collections.frequency(closed.values(), true);
+                    return RestResponse.json(
+                            freed == 0 ? 404 : 200,
+                            Json.object().put("succeeded", true).put("num_freed", freed));
+                });
     }
 
     private CompletableFuture<RestResponse> openPointInTime(RestRequest request) {
@@ -172,11 +174,14 @@ final class FixedViewEndpoints {
         });
     }
 
-    private static List<String> ids(RestRequest request, String name) {
+    private static List<String> ids(RestRequest request, Kind kind, String name) {
         JsonOptions body = Options.of(name, request.json());
         List<String> inBody = body.list(name).stream().map(JsonNode::asText).toList();
         body.finish();
         List<String> ids = inBody.isEmpty() ? request.list(name) : inBody;
+        // Some clients send the ids of all of a scroll's pages.
+        if (kind == Kind.SCROLL && ids.size() > 1)
+            ids = ids.stream().map(id -> FixedViews.viewOf(id, kind)).distinct().toList();
         if (ids.isEmpty() || ids.size() > MAX_IDS)
             throw SluiceException.invalid("[" + name + "] needs from 1 to " + MAX_IDS + " ids");
         return ids;

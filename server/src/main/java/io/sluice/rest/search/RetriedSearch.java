@@ -3,12 +3,15 @@ package io.sluice.rest.search;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.rest.RestResponse;
+import io.sluice.rest.Survivors;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.gather.Search;
 import io.sluice.search.message.SearchBody;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -76,20 +79,34 @@ final class RetriedSearch {
 
     private CompletableFuture<Answer> attempt(Moment started) {
         return Cancellable.then(
-                searches.resolve(parameters, body, started),
+                inTime(searches.resolve(parameters, body, started), started),
                 search -> Cancellable.recover(
                         runner.apply(search),
                         failure -> lostAnIndex(failure) && takeRetry(search)
                                 // Another node may have been the first to hear of it.
-                                ? Cancellable.then(searches.resolver().latest(), _ -> attempt(started))
+                                ? Cancellable.then(inTime(searches.resolver().latest(), started), _ -> attempt(started))
                                 : CompletableFuture.failedFuture(failure)));
+    }
+
+    /** The gatherer keeps the timeout only once the shards are known. */
+    private <T> CompletableFuture<T> inTime(CompletableFuture<T> lookUp, Moment started) {
+        if (lookUp.isDone()) return lookUp;
+        long timeoutMillis = parameters.timeout(body.request()).toMillis();
+        return Cancellable.recover(
+                lookUp.orTimeout(timeoutMillis - started.ageMillis(), TimeUnit.MILLISECONDS),
+                failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                                ? new SluiceException(
+                                        503,
+                                        "search_phase_execution_exception",
+                                        "Time exceeded: finding its indices, point in time or terms took the search past "
+                                                + timeoutMillis + " ms")
+                                : failure));
     }
 
     /** A point in time stands for the same indices for good. */
     private boolean lostAnIndex(Throwable failure) {
-        return failure instanceof SluiceException known
-                && known.type().equals(SluiceException.INDEX_NOT_FOUND)
-                && body.request().pointInTime() == null;
+        return Survivors.lostAnIndex(failure) && body.request().pointInTime() == null;
     }
 
     private boolean takeRetry(Search search) {

@@ -112,7 +112,10 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
             throw SluiceException.invalid("a [token] cannot be presented to a point in time, only when it is opened");
 
         return service.fixedViews()
-                .shardsOf(pointInTime.id(), SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()))
+                .shardsOf(
+                        pointInTime.id(),
+                        SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()),
+                        parameters.timeout(body.request()))
                 .thenApply(pinned -> {
                     pinned.shards().stream()
                             .map(shard -> shard.index().uuid())
@@ -165,7 +168,16 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                 .filter(Objects::nonNull)
                 .map(service.schemas()::of)
                 .toList();
-        return SortTypes.areMixed(request, schemas);
+        return SortTypes.areMixed(request, schemas)
+                || (schemas.size() > 1 && shards.stream().anyMatch(this::holdsAnOldMapping));
+    }
+
+    /** A point in time keeps its mappings, which this node may no longer know. */
+    private boolean holdsAnOldMapping(ShardRef shard) {
+        IndexMetadata index = resolver.cached().byUuid(shard.index().uuid());
+        return shard.pin() != null
+                && index != null
+                && index.mappingVersion() != shard.index().mappingVersion();
     }
 
     /** The index is null if it has been deleted, or is too new for this node to know. */

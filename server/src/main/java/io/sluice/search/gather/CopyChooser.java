@@ -118,6 +118,11 @@ public final class CopyChooser {
         return primary == null || primary.equals(asked.name) ? null : peers.get(primary);
     }
 
+    /** If not, its index is new or deleted, and this node's catalog or layout will soon say so. */
+    boolean isInLayout(Target target) {
+        return cluster.layout().shards().containsKey(target.shard().id());
+    }
+
     /** Null for a search that is gathered directly. */
     @Nullable
     Sections sectionsOf(Search search) {

@@ -155,8 +155,8 @@ public final class Gatherer {
 
         private boolean worthWaiting(List<Target> failed) {
             return !failed.isEmpty()
-                    && !search.preference().exact()
-                    && !search.allowPartial()
+                    && ((!search.preference().exact() && !search.allowPartial())
+                            || failed.stream().noneMatch(chooser::isInLayout))
                     && !result.isDone()
                     && peers.now() - startNanos < Math.min(PATIENCE_NANOS, deadlineNanos - startNanos)
                     && failed.stream().allMatch(Target::mayComeSoon);

@@ -27,9 +27,10 @@ public record Task(
 
     /** Keeps the views of a scroll or point in time open for at least this much longer. */
     public record Lease(String id, long keepAliveMillis) {
+        public static final String MISSING = "search_context_missing_exception";
+
         public static SluiceException missing(String id) {
-            return new SluiceException(
-                    404, "search_context_missing_exception", "No search context found for id [" + id + "]");
+            return new SluiceException(404, MISSING, "No search context found for id [" + id + "]");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.search.serve;
 
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
@@ -21,11 +22,14 @@ final class HeldViews {
 
     private record Key(ShardId shard, CheckpointId checkpoint) {}
 
+    /** @param index as the view's first search knew it. Another mapping could sort or score the same documents otherwise. */
+    private record Kept(SharedView view, IndexMetadata index) {}
+
     private static final class Held {
         /** A fetch's hold is over in seconds. */
         final boolean counted;
 
-        final Map<Key, SharedView> views = new HashMap<>();
+        final Map<Key, Kept> views = new HashMap<>();
         long expiresNanos = System.nanoTime();
 
         Held(boolean counted) {
@@ -41,6 +45,7 @@ final class HeldViews {
     private final Map<String, Held> leases = new HashMap<>();
 
     private final PinnedBytes pinned = new PinnedBytes();
+    private final PinnedDefinitions definitions = new PinnedDefinitions();
     private final long limitBytes;
 
     HeldViews(long limitBytes) {
@@ -51,23 +56,33 @@ final class HeldViews {
         return lease != null ? lease : new Lease(key.shard() + "@" + key.checkpoint(), FETCH_HOLD_MILLIS);
     }
 
-    /** Keeps the view open under the lease, or for a fetch if there is none. */
-    synchronized void hold(@Nullable Lease lease, ShardId shard, SharedView view) {
+    /** Keeps the view open under the lease, or for a fetch if there is none. Returns the index that is kept with it. */
+    synchronized IndexMetadata hold(@Nullable Lease lease, ShardId shard, SharedView view, IndexMetadata index) {
         Key key = new Key(shard, view.view().checkpoint());
         Lease effective = orFetchHold(lease, key);
-        if (lease != null && leases.size() >= MAX_LEASES && !leases.containsKey(lease.id())) {
+        Held held = leases.get(effective.id());
+        Kept earlier = held == null ? null : held.views.get(key);
+        if (held != null && earlier != null) {
+            held.extend(effective.keepAliveMillis());
+            return earlier.index();
+        }
+        if (lease != null && leases.size() >= MAX_LEASES && held == null) {
             throw SluiceException.rejected(
                     "this node holds views for " + MAX_LEASES + " scrolls and points in time already");
         }
-        if (lease != null && pinned.bytes() > limitBytes && !pinned.has(shard, key.checkpoint())) {
-            throw SluiceException.rejected("scrolls and points in time keep " + (pinned.bytes() >> 20)
+        long bytes = pinned.bytes() + definitions.bytes();
+        if (lease != null && bytes > limitBytes && !(pinned.has(shard, key.checkpoint()) && definitions.has(index))) {
+            throw SluiceException.rejected("scrolls and points in time keep " + (bytes >> 20)
                     + " MB of this node's memory, which is their limit. Delete those that are finished.");
         }
-        Held held = leases.computeIfAbsent(effective.id(), _ -> new Held(lease != null));
+        held = leases.computeIfAbsent(effective.id(), _ -> new Held(lease != null));
         held.extend(effective.keepAliveMillis());
-        if (held.views.containsKey(key)) return;
-        held.views.put(key, view.retain());
-        if (held.counted) pinned.add(shard, key.checkpoint(), view.view().reader());
+        held.views.put(key, new Kept(view.retain(), index));
+        if (held.counted) {
+            pinned.add(shard, key.checkpoint(), view.view().reader());
+            definitions.add(index);
+        }
+        return index;
     }
 
     /** A view that {@link #hold} kept, which the caller releases. A 404 if it has expired. */
@@ -75,10 +90,10 @@ final class HeldViews {
         Key key = new Key(shard, checkpoint);
         Lease effective = orFetchHold(lease, key);
         Held held = leases.get(effective.id());
-        SharedView view = held == null ? null : held.views.get(key);
-        if (held == null || view == null) throw Lease.missing(effective.id());
+        Kept kept = held == null ? null : held.views.get(key);
+        if (held == null || kept == null) throw Lease.missing(effective.id());
         held.extend(effective.keepAliveMillis());
-        return view.retain();
+        return kept.view().retain();
     }
 
     /** Ends a lease at the next {@link #closeExpired}, which keeps the closing of files off the caller's thread. */
@@ -97,12 +112,17 @@ final class HeldViews {
                         || !held.views.keySet().stream()
                                 .allMatch(key -> indexExists.test(key.shard().indexUuid()));
                 if (over) {
-                    expired.addAll(held.views.values());
-                    if (held.counted) held.views.keySet().forEach(key -> pinned.remove(key.shard(), key.checkpoint()));
+                    held.views.values().forEach(kept -> expired.add(kept.view()));
+                    if (held.counted) held.views.forEach(this::uncount);
                 }
                 return over;
             });
         }
         expired.forEach(SharedView::release);
+    }
+
+    private void uncount(Key key, Kept kept) {
+        pinned.remove(key.shard(), key.checkpoint());
+        definitions.remove(kept.index());
     }
 }

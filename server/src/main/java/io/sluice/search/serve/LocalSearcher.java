@@ -135,8 +135,7 @@ public final class LocalSearcher implements ShardSearcher {
         if (taken.ids.isEmpty())
             return CompletableFuture.completedFuture(new NodeAnswer(List.of(), refusals, Findings.NONE));
         Share share = query.share() == Share.WHOLE && !refusals.isEmpty() ? Share.FETCH_ALL : query.share();
-        if (task.lease() != null || share == Share.FETCH_BEST || share == Share.FETCH_LATER)
-            taken.holdIn(held, task.lease());
+        if (task.lease() == null && (share == Share.FETCH_BEST || share == Share.FETCH_LATER)) taken.holdForFetch(held);
         return Cancellable.map(find(task, taken, share, query.countLimit()), findings -> {
             // Read before the ages, so that a pause between the two can only make a proof look older.
             long spentMillis = (System.nanoTime() - arrivedNanos) / 1_000_000;
@@ -147,7 +146,7 @@ public final class LocalSearcher implements ShardSearcher {
     /** Adds the shard's view to the list, or says why the copy will not serve. */
     private @Nullable Refusal take(Task task, ShardRef shard, TakenViews taken) {
         if (shard.pin() != null) {
-            add(shard, held.take(task.lease(), shard.id(), shard.pin().checkpoint()), FIXED, taken);
+            add(task, shard, held.take(task.lease(), shard.id(), shard.pin().checkpoint()), FIXED, taken);
             return null;
         }
         LocalCopies.ProvenView proven = copies.acquire(shard.id());
@@ -156,7 +155,7 @@ public final class LocalSearcher implements ShardSearcher {
             return new Refusal(shard.rank(), Cause.NOT_READY, "has no copy that has caught up");
         }
         Refusal refusal = judge(task, shard, proven);
-        if (refusal == null) add(shard, new SharedView(proven.view()), proven.freshness(), taken);
+        if (refusal == null) add(task, shard, new SharedView(proven.view()), proven.freshness(), taken);
         else proven.view().close();
         return refusal;
     }
@@ -173,10 +172,11 @@ public final class LocalSearcher implements ShardSearcher {
                 "has operations up to " + view.maxSeqNo() + " and the token needs " + shard.minSeqNo());
     }
 
-    private void add(ShardRef shard, SharedView view, Freshness freshness, TakenViews taken) {
+    private void add(Task task, ShardRef shard, SharedView view, Freshness freshness, TakenViews taken) {
         try {
             // Read after the view was taken, so that it knows every field in the checkpoint.
-            IndexMetadata index = metadata(shard);
+            IndexMetadata newest = metadata(shard);
+            IndexMetadata index = task.lease() == null ? newest : held.hold(task.lease(), shard.id(), view, newest);
             IndexRef local = new IndexRef(
                     index.name(),
                     index.uuid(),
@@ -185,6 +185,7 @@ public final class LocalSearcher implements ShardSearcher {
             taken.add(
                     shard,
                     view,
+                    index,
                     freshness,
                     new OpenShard(
                             shard.rank(), local, schemas.of(index), view.view().reader()));

@@ -1,20 +1,19 @@
 package io.sluice.search.serve;
 
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.index.ShardView;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.NodeAnswer.Served;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The views that one call has taken, in the order of their ranks. One thread adds them, before any other sees it. */
 final class TakenViews {
-    private record Taken(ShardRef ref, SharedView view, Freshness freshness) {}
+    private record Taken(ShardRef ref, SharedView view, IndexMetadata index, Freshness freshness) {}
 
     final List<ShardId> ids = new ArrayList<>();
     final List<OpenShard> open = new ArrayList<>();
@@ -22,12 +21,12 @@ final class TakenViews {
     final List<Results.Shard> named = new ArrayList<>();
     private final List<Taken> all = new ArrayList<>();
 
-    void add(ShardRef ref, SharedView view, Freshness freshness, OpenShard shard) {
+    void add(ShardRef ref, SharedView view, IndexMetadata index, Freshness freshness, OpenShard shard) {
         ids.add(ref.id());
         open.add(shard);
         checkpoints.add(view.view().checkpoint());
         named.add(new Results.Shard(shard.index(), ref.number(), ref.rank()));
-        all.add(new Taken(ref, view, freshness));
+        all.add(new Taken(ref, view, index, freshness));
     }
 
     /** @param spentMillis how long the call has been on this node */
@@ -41,8 +40,8 @@ final class TakenViews {
         return served;
     }
 
-    void holdIn(HeldViews held, Task.@Nullable Lease lease) {
-        for (int i = 0; i < all.size(); i++) held.hold(lease, ids.get(i), all.get(i).view);
+    void holdForFetch(HeldViews held) {
+        for (Taken shard : all) held.hold(null, shard.ref.id(), shard.view, shard.index);
     }
 
     void retain() {

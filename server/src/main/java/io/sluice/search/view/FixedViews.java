@@ -40,7 +40,12 @@ public final class FixedViews {
     /** The shards' nodes hold on a little longer than the home, which decides. */
     private static final long LEASE_MARGIN_MILLIS = 30_000;
 
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+    /** For the calls that a home answers at once. */
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A home that works says by itself that a page has timed out, and why. */
+    private static final Duration PAGE_MARGIN = Duration.ofSeconds(1);
+
     private static final Transport.Action NEXT_PAGE = action("next-page");
     private static final Transport.Action SHARDS = action("shards");
     private static final Transport.Action CLOSE = action("close");
@@ -76,8 +81,9 @@ public final class FixedViews {
         this.answers = answers;
         this.peers = peers;
         handle(NEXT_PAGE, in -> {
+            OpenView scroll = find(in.string(), Kind.SCROLL);
             MemoryClaim memory = budget.open();
-            return memory.closeAfter(find(in.string(), Kind.SCROLL).nextPage(answers, in.number(), in.flag(), memory));
+            return memory.closeAfter(scroll.nextPage(answers, in.number(), in.number(), in.flag(), memory));
         });
         handleAtOnce(SHARDS, (in, out) -> {
             OpenView view = find(in.string(), Kind.POINT_IN_TIME);
@@ -138,10 +144,9 @@ public final class FixedViews {
         String id = ViewId.random(cluster.localNode()).toString();
         CompletableFuture<Answer> opened =
                 Cancellable.map(answers.to(search.under(lease(id, keepAliveMillis)), style), first -> {
-                    keep(id, new OpenView(id, owner, kind, first, keepAliveMillis));
-                    return kind == Kind.SCROLL
-                            ? first.asScrollPage(id, first.gathered().total())
-                            : first;
+                    OpenView view = new OpenView(id, owner, kind, first, keepAliveMillis);
+                    keep(id, view);
+                    return kind == Kind.SCROLL ? view.asPage(first, 1) : first;
                 });
         opened.whenComplete((_, failure) -> {
             opening.decrementAndGet();
@@ -162,38 +167,49 @@ public final class FixedViews {
         open.put(id, view);
     }
 
-    /** The JSON of a scroll's next page. */
+    /** The JSON of the page after the one that gave this id. */
     public CompletableFuture<byte[]> nextPage(String id, long keepAliveMillis, boolean totalAsInt) {
-        Encoder request = new Encoder().string(id).number(keepAliveMillis).flag(totalAsInt);
-        return Cancellable.recover(callHome(id, Kind.SCROLL, NEXT_PAGE, request), failure -> {
-            if (!DroppedReply.caused(failure)) return CompletableFuture.failedFuture(failure);
-            // The scroll may have moved on, and a client that asked again would miss the page without knowing.
-            return close(id, Kind.SCROLL).handle((_, _) -> {
-                throw new SluiceException(
-                        503,
-                        "search_phase_execution_exception",
-                        "a page was lost for want of memory, so the scroll is closed. Start it again.");
-            });
-        });
+        ScrollId scroll = ScrollId.parse(id);
+        Encoder request = new Encoder()
+                .string(scroll.view().toString())
+                .number(scroll.page())
+                .number(keepAliveMillis)
+                .flag(totalAsInt);
+        return Cancellable.recover(
+                callHome(id, Kind.SCROLL, NEXT_PAGE, request, scroll.timeout().plus(PAGE_MARGIN)),
+                failure -> CompletableFuture.failedFuture(
+                        // A 429 would say that the scroll has not moved on.
+                        DroppedReply.caused(failure)
+                                ? new SluiceException(
+                                        503,
+                                        "search_phase_execution_exception",
+                                        "a page was lost for want of memory. Ask for it again.")
+                                : failure));
     }
 
-    public CompletableFuture<PinnedShards> shardsOf(String pointInTime, long keepAliveMillis) {
+    public CompletableFuture<PinnedShards> shardsOf(String pointInTime, long keepAliveMillis, Duration timeout) {
         return callHome(
                         pointInTime,
                         Kind.POINT_IN_TIME,
                         SHARDS,
-                        new Encoder().string(pointInTime).number(keepAliveMillis))
+                        new Encoder().string(pointInTime).number(keepAliveMillis),
+                        timeout)
                 .thenApply(reply -> {
                     Decoder in = new Decoder(reply);
                     return new PinnedShards(in.list(ShardRef::readFrom), new Task.Lease(pointInTime, in.number()));
                 });
     }
 
+    /** The id that all of a scroll's pages have in common, or a point in time's own. */
+    public static String viewOf(String id, Kind kind) {
+        return ViewId.parse(id, kind).toString();
+    }
+
     /** Completes with whether it was open. */
     public CompletableFuture<Boolean> close(String id, Kind kind) {
         if (!cluster.layout().nodes().containsKey(ViewId.parse(id, kind).home()))
             return CompletableFuture.completedFuture(false);
-        return callHome(id, kind, CLOSE, new Encoder().string(id).number(kind.ordinal()))
+        return callHome(id, kind, CLOSE, new Encoder().string(viewOf(id, kind)).number(kind.ordinal()), CALL_TIMEOUT)
                 .thenApply(reply -> new Decoder(reply).flag());
     }
 
@@ -216,13 +232,14 @@ public final class FixedViews {
         return all;
     }
 
-    private CompletableFuture<byte[]> callHome(String id, Kind kind, Transport.Action action, Encoder request) {
+    private CompletableFuture<byte[]> callHome(
+            String id, Kind kind, Transport.Action action, Encoder request, Duration timeout) {
         String home = ViewId.parse(id, kind).home();
         if (cluster.layout().epoch() == 0)
             throw new SluiceException(
                     503, "cluster_manager_not_discovered_exception", "this node has not joined the cluster yet");
         if (!cluster.layout().nodes().containsKey(home)) throw Task.Lease.missing(id);
-        return transport.call(home, action, request.toBytes(), CALL_TIMEOUT);
+        return transport.call(home, action, request.toBytes(), timeout);
     }
 
     private OpenView find(String id, Kind kind) {

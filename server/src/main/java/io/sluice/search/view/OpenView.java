@@ -32,9 +32,9 @@ final class OpenView {
     private final Duration timeout;
     private final AnswerStyle style;
     private final long total;
+    private final ScrollPosition position;
     private long keepAliveMillis;
     private long expiresNanos;
-    private @Nullable Hit last;
     private boolean paging;
 
     OpenView(String id, String owner, FixedViews.Kind kind, Answer first, long keepAliveMillis) {
@@ -53,13 +53,13 @@ final class OpenView {
                 false,
                 first.style().token());
         this.total = first.gathered().total();
-        this.last = lastOf(first.gathered(), null);
+        this.position = new ScrollPosition(lastOf(first.gathered()));
         this.keepAliveMillis = keepAliveMillis;
         this.expiresNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(keepAliveMillis);
     }
 
-    private static @Nullable Hit lastOf(Gathered gathered, @Nullable Hit earlier) {
-        return gathered.page().isEmpty() ? earlier : gathered.page().getLast().withJson(Hit.NOT_FETCHED);
+    private static @Nullable Hit lastOf(Gathered gathered) {
+        return gathered.page().isEmpty() ? null : gathered.page().getLast().withJson(Hit.NOT_FETCHED);
     }
 
     /** What it keeps alive at its home. */
@@ -86,9 +86,9 @@ final class OpenView {
 
     /** The scroll moves on only if the page is made, so a page that fails can be asked for again. */
     CompletableFuture<byte[]> nextPage(
-            Answers answers, long newKeepAliveMillis, boolean totalAsInt, MemoryClaim memory) {
+            Answers answers, long after, long newKeepAliveMillis, boolean totalAsInt, MemoryClaim memory) {
         Search search = new Search(
-                startPage(newKeepAliveMillis),
+                startPage(after, newKeepAliveMillis),
                 shards,
                 Preference.DEFAULT,
                 false,
@@ -98,22 +98,31 @@ final class OpenView {
         CompletableFuture<Answer> answer = answers.to(search, style.withTotalAsInt(totalAsInt));
         CompletableFuture<byte[]> page = new CompletableFuture<>();
         Cancellable.cancelWhenDone(page, answer);
-        Cancellable.forward(answer.thenApply(this::render).whenComplete((_, _) -> endPage()), page);
+        Cancellable.forward(answer.thenApply(made -> render(made, after)).whenComplete((_, _) -> endPage()), page);
         return page;
     }
 
-    private synchronized Task startPage(long newKeepAliveMillis) {
+    private synchronized Task startPage(long after, long newKeepAliveMillis) {
         if (paging) throw SluiceException.rejected("the previous page of this scroll is still being made");
+        Hit last = position.endOf(after);
         paging = true;
         return new Task(task.body(), task.nowMillis(), Task.ANY_AGE, task.wide(), renew(newKeepAliveMillis), last);
     }
 
-    private byte[] render(Answer answer) {
-        byte[] body = answer.asScrollPage(id, total).render().body();
-        synchronized (this) {
-            last = lastOf(answer.gathered(), last);
-        }
+    private byte[] render(Answer answer, long after) {
+        Hit end = lastOf(answer.gathered());
+        byte[] body = asPage(answer, end == null ? after : after + 1).render().body();
+        // An empty page leaves the scroll where it is, so its id stays good.
+        if (end != null) moveOn(after, end);
         return body;
+    }
+
+    Answer asPage(Answer answer, long number) {
+        return answer.asScrollPage(new ScrollId(ViewId.parse(id, kind), number, timeout).toString(), total);
+    }
+
+    private synchronized void moveOn(long after, Hit end) {
+        position.madeAfter(after, end);
     }
 
     private synchronized void endPage() {

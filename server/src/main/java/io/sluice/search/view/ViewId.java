@@ -13,20 +13,34 @@ record ViewId(String home, String secret) {
         return new ViewId(home, UUID.randomUUID().toString());
     }
 
+    /** Any {@link ScrollId} gives that of its scroll. */
     static ViewId parse(String text, FixedViews.Kind kind) {
         try {
-            Decoder in = new Decoder(Base64.getUrlDecoder().decode(text));
-            return new ViewId(in.string(), in.string());
+            return readFrom(new Decoder(Base64.getUrlDecoder().decode(text)));
         } catch (IllegalArgumentException | CorruptDataException e) {
-            throw SluiceException.illegalArgument(
-                    kind == FixedViews.Kind.SCROLL ? "Cannot parse scroll id" : "invalid point in time id");
+            throw unreadable(kind);
         }
+    }
+
+    static SluiceException unreadable(FixedViews.Kind kind) {
+        return SluiceException.illegalArgument(
+                kind == FixedViews.Kind.SCROLL ? "Cannot parse scroll id" : "invalid point in time id");
+    }
+
+    static ViewId readFrom(Decoder in) {
+        return new ViewId(in.string(), in.string());
+    }
+
+    Encoder writeTo(Encoder out) {
+        return out.string(home).string(secret);
+    }
+
+    static String text(Encoder id) {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(id.toBytes());
     }
 
     @Override
     public String toString() {
-        return Base64.getUrlEncoder()
-                .withoutPadding()
-                .encodeToString(new Encoder().string(home).string(secret).toBytes());
+        return text(writeTo(new Encoder()));
     }
 }

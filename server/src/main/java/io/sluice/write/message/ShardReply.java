@@ -6,6 +6,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.write.Outcome;
+import io.sluice.write.SeqNos;
 import io.sluice.write.ShardStats;
 import java.util.List;
 
@@ -15,6 +16,8 @@ public sealed interface ShardReply {
     record Done(List<Outcome> outcomes, long maxSeqNo) implements ShardReply {}
 
     record Counted(ShardStats stats) implements ShardReply {}
+
+    record Chosen(SeqNos matches) implements ShardReply {}
 
     /** This attempt did nothing, because the shard has no active primary on that node. */
     record NotHere() implements ShardReply {}
@@ -38,6 +41,7 @@ public sealed interface ShardReply {
             case 2 -> new NotHere();
             case 3 -> new Refused(in.string());
             case 4 -> new Unknown(in.string());
+            case 5 -> new Chosen(SeqNos.readFrom(in));
             default -> throw new CorruptDataException("unknown reply");
         };
     }
@@ -47,6 +51,7 @@ public sealed interface ShardReply {
             case Done done ->
                 out.number(0).list(done.outcomes(), Outcome::writeTo).number(done.maxSeqNo());
             case Counted counted -> counted.stats().writeTo(out.number(1));
+            case Chosen chosen -> chosen.matches().writeTo(out.number(5));
             case NotHere _ -> out.number(2);
             case Refused refused -> out.number(3).string(refused.reason());
             case Unknown unknown -> out.number(4).string(unknown.reason());

@@ -82,7 +82,7 @@ final class NewFields {
                 }
                 yield new ShardReply.Done(outcomes, done.maxSeqNo());
             }
-            case ShardReply.Counted _, ShardReply.Unknown _ -> reply;
+            case ShardReply.Counted _, ShardReply.Chosen _, ShardReply.Unknown _ -> reply;
         };
     }
 

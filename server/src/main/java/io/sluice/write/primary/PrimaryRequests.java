@@ -5,6 +5,7 @@ import io.sluice.index.ShardView;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.shard.PrimaryLink;
+import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.ShardStats;
@@ -34,14 +35,16 @@ record PrimaryRequests(
         return primary.after(link.confirm(), outcomes);
     }
 
-    /** Blocks while it searches. The reply's sequence number is that of the checkpoint that it searched. */
-    CompletableFuture<ShardReply> find(ShardRequest.Find find) throws IOException {
+    /** Blocks while it searches. */
+    CompletableFuture<ShardReply> find(ShardRequest.Find find, MemoryClaim memory) throws IOException {
         Mappings.Versioned mapping = mappings.require(find.mappingVersion());
         try (ShardView published = storage.acquire()) {
             if (published == null || !primary.isActive())
                 return CompletableFuture.completedFuture(new ShardReply.NotHere());
-            ShardReply found =
-                    new ShardReply.Done(Reads.find(find.matches(), published, mapping.schema()), published.maxSeqNo());
+            ShardReply found = switch (find.matches()) {
+                case Matches.OfQuery query -> Reads.choose(query, published, mapping.schema(), memory);
+                case Matches.Numbered page -> new ShardReply.Done(Reads.find(page, published), published.maxSeqNo());
+            };
             return link.confirm().thenApply(_ -> found);
         }
     }

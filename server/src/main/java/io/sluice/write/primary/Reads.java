@@ -6,20 +6,17 @@ import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.query.QueryCompiler;
 import io.sluice.write.Document;
 import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.ShardReply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
@@ -83,33 +80,26 @@ final class Reads {
         return outcomes;
     }
 
-    /** A page of matches without their sources, or one failure if the query cannot run. */
-    static List<Outcome> find(Matches matches, ShardView view, Schema schema) throws IOException {
-        ScoreDoc[] hits;
+    /** The sequence numbers of the matches, or one failure. */
+    static ShardReply choose(Matches.OfQuery matches, ShardView view, Schema schema, MemoryClaim memory)
+            throws IOException {
         try {
-            Query page = new BooleanQuery.Builder()
-                    .add(
-                            QueryCompiler.compile(schema, matches.query(), matches.nowMillis())
-                                    .query(),
-                            Occur.FILTER)
-                    .add(
-                            NumericDocValuesField.newSlowRangeQuery(
-                                    MetadataFields.SEQ_NO, matches.afterSeqNo() + 1, matches.throughSeqNo()),
-                            Occur.FILTER)
-                    .build();
-            hits = searcherOf(view)
-                    .search(page, matches.size(), new Sort(new SortField(MetadataFields.SEQ_NO, SortField.Type.LONG)))
-                    .scoreDocs;
+            return new ShardReply.Chosen(new MatchChooser(searcherOf(view), memory).choose(matches, schema));
         } catch (SluiceException e) {
-            return List.of(new Outcome.Failed(e));
-        } catch (IndexSearcher.TooManyClauses e) {
-            return List.of(new Outcome.Failed(
-                    SluiceException.illegalArgument("the query has too many clauses: " + e.getMessage())));
-        } catch (IllegalArgumentException e) {
-            // Lucene checks some things, such as boosts, only as it rewrites a query.
-            return List.of(
-                    new Outcome.Failed(SluiceException.illegalArgument("failed to create query: " + e.getMessage())));
+            if (e.status() == 429) return new ShardReply.Refused(e.reason());
+            return new ShardReply.Done(List.of(new Outcome.Failed(e)), view.maxSeqNo());
         }
+    }
+
+    /** Those that are still there, in the order of their sequence numbers. */
+    static List<Outcome> find(Matches.Numbered matches, ShardView view) throws IOException {
+        long[] seqNos = matches.ascending().stream().mapToLong(Long::longValue).toArray();
+        ScoreDoc[] hits = searcherOf(view)
+                .search(
+                        NumericDocValuesField.newSlowSetQuery(MetadataFields.SEQ_NO, seqNos),
+                        seqNos.length,
+                        new Sort(new SortField(MetadataFields.SEQ_NO, SortField.Type.LONG)))
+                .scoreDocs;
         StoredDocuments stored = new StoredDocuments(view.reader());
         List<Outcome> found = new ArrayList<>(hits.length);
         for (ScoreDoc hit : hits) found.add(new Outcome.Found(ShardDocuments.from(stored.read(hit.doc, false))));

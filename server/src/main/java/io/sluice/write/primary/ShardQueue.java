@@ -76,7 +76,7 @@ final class ShardQueue {
                 inTurn(envelope, () -> primary.requests().read(reads.operations(), memory));
             case ShardRequest.AwaitVisible await -> primary.requests().awaitVisible(await.seqNo(), await.publishNow());
             case ShardRequest.Refresh _ -> primary.requests().refresh();
-            case ShardRequest.Find find -> aside(finds, () -> primary.requests().find(find));
+            case ShardRequest.Find find -> aside(finds, () -> primary.requests().find(find, memory));
             case ShardRequest.Merge merge -> merge(merge);
             case ShardRequest.Barrier barrier -> barrier(envelope, barrier);
             case ShardRequest.Stats _ ->

@@ -60,7 +60,7 @@ final class Delivery {
         return shard;
     }
 
-    /** Completes with {@code Done} or {@code Counted}, or fails with what to tell the client. */
+    /** Completes with {@code Done}, {@code Counted} or {@code Chosen}, or fails with what to tell the client. */
     CompletableFuture<ShardReply> reply() {
         return reply;
     }
@@ -110,7 +110,7 @@ final class Delivery {
             if (finished || latest == null || attempt.number() != latest.number()) return false;
             awaitingReply = false;
             switch (answer) {
-                case ShardReply.Done _, ShardReply.Counted _ -> finished = true;
+                case ShardReply.Done _, ShardReply.Counted _, ShardReply.Chosen _ -> finished = true;
                 case ShardReply.NotHere _ -> {}
                 case ShardReply.Refused refused -> {
                     // A 429 tells the client that nothing was applied, which an earlier attempt may have made untrue.

@@ -187,13 +187,11 @@ public final class WriteRouter implements AutoCloseable {
         return Delivery.all(ask(shardsOf(indices), new ShardRequest.Merge(maxSegments, onlyDeletes), MAX_MERGE_WAIT));
     }
 
-    /** The outcomes are the documents, or one failure. The token names the checkpoint that was searched. */
-    public CompletableFuture<Results> find(IndexMetadata index, ShardId shard, Matches matches) {
+    /** Completes with {@code Chosen} for a query, or with {@code Done}, whose outcomes are the documents or a query's one failure. */
+    public CompletableFuture<ShardReply> find(IndexMetadata index, ShardId shard, Matches matches) {
         return ask(Map.of(shard, index.name()), new ShardRequest.Find(index.mappingVersion(), matches), MAX_WAIT)
                 .getFirst()
-                .reply()
-                .thenApply(ShardReply.Done.class::cast)
-                .thenApply(done -> new Results(done.outcomes(), Token.of(Map.of(shard, done.maxSeqNo()))));
+                .reply();
     }
 
     /** The primaries' figures. A shard whose primary does not answer at once is left out. */

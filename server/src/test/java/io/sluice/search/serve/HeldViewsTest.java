@@ -3,6 +3,7 @@ package io.sluice.search.serve;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
@@ -10,6 +11,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.search.RigShard;
 import io.sluice.search.message.Task;
+import io.sluice.write.FakeCatalog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -18,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class HeldViewsTest {
     private static final ShardId SHARD = new ShardId("u", 0);
+
+    private static final IndexMetadata INDEX = new FakeCatalog(1, "{}").index();
 
     private final HeldViews held = new HeldViews(100_000);
 
@@ -52,7 +56,7 @@ final class HeldViewsTest {
     private boolean tryHold(RigShard shard, String lease) {
         SharedView view = new SharedView(shard.acquire());
         try {
-            held.hold(new Task.Lease(lease, 600_000), SHARD, view);
+            held.hold(new Task.Lease(lease, 600_000), SHARD, view, INDEX);
             return true;
         } catch (SluiceException refused) {
             assertThat(refused.status()).isEqualTo(429);

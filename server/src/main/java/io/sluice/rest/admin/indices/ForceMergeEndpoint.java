@@ -11,6 +11,7 @@ import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
+import io.sluice.rest.Survivors;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.LongWait;
 import io.sluice.security.Role;
@@ -42,18 +43,20 @@ public record ForceMergeEndpoint(IndexResolver resolver, WriteRouter router, Hea
             throw SluiceException.invalid(
                     "cannot set only_expunge_deletes and max_num_segments at the same time, those two parameters are mutually exclusive");
         }
-        return resolver.resolve(IndexExpression.of(request)).thenCompose(targets -> {
+        IndexExpression expression = IndexExpression.of(request);
+        return resolver.resolve(expression).thenCompose(targets -> {
             List<IndexMetadata> indices =
                     targets.stream().map(IndexTarget::index).toList();
-            CompletableFuture<Void> merged = router.forceMerge(indices, Math.max(0, maxSegments), onlyDeletes);
+            CompletableFuture<List<IndexMetadata>> merged = new Survivors(resolver, expression)
+                    .apply(indices, left -> router.forceMerge(left, Math.max(0, maxSegments), onlyDeletes));
             if (!wait && !merged.isDone()) return CompletableFuture.completedFuture(leaveRunning(merged));
             IndexExpression names = IndexExpression.lenient(
                     indices.stream().map(IndexMetadata::name).toList());
-            return LongWait.unlessHeldUp(health, names, "the merge", merged).thenApply(_ -> done(indices));
+            return LongWait.unlessHeldUp(health, names, "the merge", merged).thenApply(ForceMergeEndpoint::done);
         });
     }
 
-    private static RestResponse leaveRunning(CompletableFuture<Void> merged) {
+    private static RestResponse leaveRunning(CompletableFuture<?> merged) {
         var _ = merged.whenComplete((_, failure) -> {
             if (failure != null)
                 LOG.warn(

@@ -1,0 +1,61 @@
+package io.sluice.write;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sequence numbers of one shard, ascending. Only the gaps between them are kept, so most take a byte or two. Immutable. */
+public final class SeqNos {
+    private final byte[] gaps;
+
+    private SeqNos(byte[] gaps) {
+        this.gaps = gaps;
+    }
+
+    /** The first {@code count} of the array. */
+    public static SeqNos of(long[] ascending, int count) {
+        Encoder out = new Encoder();
+        for (int i = 0; i < count; i++) out.number(ascending[i] - (i == 0 ? 0 : ascending[i - 1]));
+        return new SeqNos(out.toBytes());
+    }
+
+    public static SeqNos readFrom(Decoder in) {
+        return new SeqNos(in.bytes());
+    }
+
+    public void writeTo(Encoder out) {
+        out.bytes(gaps);
+    }
+
+    public long memoryBytes() {
+        return gaps.length;
+    }
+
+    public Cursor cursor() {
+        return new Cursor(new Decoder(gaps));
+    }
+
+    /** Goes through them once. */
+    public static final class Cursor {
+        private final Decoder gaps;
+        private long last;
+
+        private Cursor(Decoder gaps) {
+            this.gaps = gaps;
+        }
+
+        public boolean hasNext() {
+            return gaps.remaining() > 0;
+        }
+
+        public List<Long> next(int atMost) {
+            List<Long> page = new ArrayList<>();
+            for (int i = 0; i < atMost && hasNext(); i++) {
+                last += gaps.number();
+                page.add(last);
+            }
+            return page;
+        }
+    }
+}

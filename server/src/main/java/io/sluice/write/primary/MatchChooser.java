@@ -1,0 +1,119 @@
+package io.sluice.write.primary;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.index.document.MetadataFields;
+import io.sluice.mapping.Schema;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.query.Automatons;
+import io.sluice.query.QueryCompiler;
+import io.sluice.write.Matches;
+import io.sluice.write.SeqNos;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.Bits;
+
+/** Lists the sequence numbers of one query's matches in one checkpoint. */
+final class MatchChooser {
+    /** Its router has given up by then. */
+    private static final Duration MAX_TIME = Duration.ofSeconds(30);
+
+    private static final int DOCS_BETWEEN_CHECKS = 4096;
+
+    /** The answer is kept, and then encoded in a buffer that doubles and is copied. */
+    private static final int COPIES = 4;
+
+    private final IndexSearcher searcher;
+    private final MemoryClaim memory;
+    private final long startNanos = System.nanoTime();
+    private long[] found = {};
+    private int count;
+    private long workingBytes;
+
+    MatchChooser(IndexSearcher searcher, MemoryClaim memory) {
+        this.searcher = searcher;
+        this.memory = memory;
+    }
+
+    /** Throws a 400 if the query cannot run, and what {@link MemoryClaim#add} throws. */
+    SeqNos choose(Matches.OfQuery matches, Schema schema) throws IOException {
+        SeqNos chosen;
+        try {
+            Weight weight = Automatons.counting(this::hold, () -> weigh(matches, schema));
+            for (LeafReaderContext segment : searcher.getLeafContexts()) collect(weight, segment);
+            Arrays.sort(found, 0, count);
+            chosen = SeqNos.of(found, count);
+        } catch (IndexSearcher.TooManyClauses e) {
+            throw SluiceException.illegalArgument("the query has too many clauses: " + e.getMessage());
+        } catch (IllegalArgumentException e) {
+            // Lucene checks some things, such as boosts, only as it rewrites a query.
+            throw SluiceException.illegalArgument("failed to create query: " + e.getMessage());
+        } finally {
+            memory.release(workingBytes);
+        }
+        memory.add(COPIES * chosen.memoryBytes());
+        return chosen;
+    }
+
+    /** It asks for scores, as a search does. Lucene drops the boosts of a query that does not, though a {@code min_score} needs them. */
+    private Weight weigh(Matches.OfQuery matches, Schema schema) throws IOException {
+        BooleanQuery.Builder shown = new BooleanQuery.Builder();
+        shown.add(compile(matches.query(), matches, schema), Occur.MUST);
+        if (matches.filter() != null) shown.add(compile(matches.filter(), matches, schema), Occur.FILTER);
+        return searcher.createWeight(searcher.rewrite(shown.build()), ScoreMode.COMPLETE, 1);
+    }
+
+    private static Query compile(JsonNode json, Matches.OfQuery matches, Schema schema) {
+        return QueryCompiler.compile(schema, json, matches.nowMillis()).query();
+    }
+
+    private void collect(Weight weight, LeafReaderContext segment) throws IOException {
+        requireTime();
+        Scorer scorer = weight.scorer(segment);
+        if (scorer == null) return;
+        Bits live = segment.reader().getLiveDocs();
+        NumericDocValues seqNos = DocValues.getNumeric(segment.reader(), MetadataFields.SEQ_NO);
+        DocIdSetIterator docs = scorer.iterator();
+        for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+            if ((live == null || live.get(doc)) && seqNos.advanceExact(doc)) add(seqNos.longValue());
+        }
+    }
+
+    private void add(long seqNo) {
+        if (count % DOCS_BETWEEN_CHECKS == 0) requireTime();
+        if (count == found.length) {
+            int length = ArrayUtil.oversize(count + 1, Long.BYTES);
+            // Growing and sorting each take a second array.
+            hold(2L * Long.BYTES * (length - count));
+            found = Arrays.copyOf(found, length);
+        }
+        found[count++] = seqNo;
+    }
+
+    private void hold(long bytes) {
+        requireTime();
+        memory.add(bytes);
+        workingBytes += bytes;
+    }
+
+    private void requireTime() {
+        if (System.nanoTime() - startNanos > MAX_TIME.toNanos())
+            throw new SluiceException(
+                    503,
+                    "search_phase_execution_exception",
+                    "Time exceeded: the query took longer than " + MAX_TIME.toSeconds() + " s");
+    }
+}

@@ -1,0 +1,124 @@
+package io.sluice.search;
+
+import static io.sluice.search.SearchRig.assertFails;
+import static io.sluice.search.SearchRig.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Scrolls and points in time whose pages are lost, whose mapping changes, or whose home is paused. */
+class FixedViewTest {
+    private static final String BY_PRICE = "{'size':2,'sort':'price'}";
+    private static final String BY_NEW_FIELD = "'size':2,'sort':[{'discount':{'unmapped_type':'float'}},'price']";
+
+    private SearchRig rig;
+    private RigNode client;
+
+    @BeforeEach
+    void open(@TempDir Path root) throws IOException {
+        rig = new SearchRig(root, 2);
+        rig.load(IntStream.range(0, 7).mapToObj(n -> "{'price':" + n + "}").toArray(String[]::new));
+        client = rig.node("client");
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        rig.close();
+    }
+
+    private JsonNode after(JsonNode page) {
+        return rig.node("p")
+                .request("scroll", "scroll_id=" + page.path("_scroll_id").asText(), "");
+    }
+
+    private void mapTheNewFieldAsLong() {
+        rig.catalog.replaceMappings(
+                SearchRig.MAPPINGS.replace("\"title\":", "\"discount\": {\"type\": \"long\"}, \"title\":"));
+    }
+
+    @Test
+    void aRequestThatIsSentAgainGetsTheSamePage() {
+        JsonNode second = after(client.search("scroll=1m", BY_PRICE));
+        assertThat(ids(after(second))).containsExactly("4", "5");
+        JsonNode third = after(second);
+        assertThat(ids(third)).containsExactly("4", "5");
+        JsonNode fourth = after(third);
+        assertThat(ids(fourth)).containsExactly("6");
+        assertFails(after(second), 404, "has been used already");
+        assertThat(after(after(fourth)).at("/hits/hits")).hasToString("[]");
+    }
+
+    @Test
+    void aProgramThatKeepsSendingOneIdGetsAnError() {
+        JsonNode first = client.search("scroll=1m", BY_PRICE);
+        JsonNode second = after(first);
+        assertFails(after(first), 404, "Send the [_scroll_id] of the latest page");
+        for (int tries = 0; tries <= 10; tries++) assertThat(ids(after(second))).containsExactly("4", "5");
+        assertFails(after(second), 404, "has been used already");
+    }
+
+    @Test
+    void theIdsOfAllItsPagesClearAScroll() {
+        JsonNode first = client.search("scroll=1m", BY_PRICE);
+        String ids = first.path("_scroll_id") + ("," + after(first).path("_scroll_id")).repeat(2_000);
+        assertThat(client.request("clear_scroll", "", "{'scroll_id':[" + ids + "]}")
+                        .path("num_freed")
+                        .asInt())
+                .isOne();
+        rig.awaitNoOpenView();
+    }
+
+    @Test
+    void aScrollKeepsItsMapping() {
+        JsonNode page = client.search("scroll=1m", "{" + BY_NEW_FIELD + "}");
+        mapTheNewFieldAsLong();
+        List<String> seen = new ArrayList<>();
+        for (; !ids(page).isEmpty() && seen.size() < 20; page = after(page)) seen.addAll(ids(page));
+        assertThat(seen).containsExactly("0", "1", "2", "3", "4", "5", "6");
+    }
+
+    @Test
+    void aPointInTimeKeepsItsMapping() {
+        String body = "{" + BY_NEW_FIELD + ",'pit':{'id':" + openPointInTime() + "}}";
+        JsonNode before = client.search("", body).path("hits");
+        mapTheNewFieldAsLong();
+        assertThat(client.search("", body).path("hits")).isEqualTo(before);
+    }
+
+    private JsonNode openPointInTime() {
+        return client.request("create_pit", "index=items&keep_alive=1m", "").path("pit_id");
+    }
+
+    @Test
+    void theTimeoutCoversAPausedHome() {
+        JsonNode pointInTime = openPointInTime();
+        JsonNode first = client.search("scroll=1m&timeout=2s", BY_PRICE);
+        client.gate = _ -> new CompletableFuture<>();
+        CompletableFuture<?> page = rig.node("p")
+                .send("scroll", "scroll_id=" + first.path("_scroll_id").asText(), "");
+        assertFails(
+                rig.node("p").request("search", "timeout=50ms", "{'pit':{'id':" + pointInTime + "}}"),
+                503,
+                "Time exceeded");
+        assertThat(page.handle((_, failure) -> failure))
+                .succeedsWithin(20, TimeUnit.SECONDS)
+                .isNotNull();
+    }
+
+    @Test
+    void theTimeoutCoversALookUp() {
+        client.catalog.unansweredMillis = 1;
+        assertFails(client.request("search", "index=unknown&timeout=50ms", ""), 503, "Time exceeded");
+    }
+}
