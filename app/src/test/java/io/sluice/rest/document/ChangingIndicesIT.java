@@ -152,9 +152,9 @@ class ChangingIndicesIT {
         try {
             for (int version = 1; version < versions; version++) {
                 String actions =
-                        "{'actions':[{'add':{'index':'shop-%d','alias':'current'}},{'remove_index':{'index':'shop-%d'}}]}";
-                call("POST", "/_aliases", actions.formatted(version, version - 1))
-                        .ok();
+                        "{'actions':[{'add':{'index':'shop-%d','alias':'current'}},{'remove_index':{'index':'shop-%d'}}]}"
+                                .formatted(version, version - 1);
+                call("POST", "/_aliases", actions).ok();
             }
         } finally {
             over.set(true);
