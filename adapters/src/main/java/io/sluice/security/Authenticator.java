@@ -1,44 +1,42 @@
 package io.sluice.security;
 
-import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
+import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.error.SluiceException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks HTTP basic credentials. Each distinct header is hashed once, on one thread with a short queue, so a flood of
- * wrong passwords costs one core and does not delay users who are already known.
+ * Checks HTTP basic credentials. Each distinct header is hashed once, on one thread, so a flood of wrong passwords costs one
+ * core and does not delay users who are already known. The others take turns by their address and name.
  */
 public final class Authenticator implements AutoCloseable {
     private static final String SCHEME = "Basic ";
     private static final int MAX_HEADER_LENGTH = 1024;
+    private static final int MAX_WAITING_FOR_ONE_CALLER = 64;
 
-    private final ExecutorService hasher = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(16),
+    /** @param name null for any that no user has, or made-up names would each get a turn */
+    private record Caller(String address, @Nullable String name) {}
+
+    private final Users users;
+    private final ExecutorService hasher = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("password-check").daemon().factory());
-    private final AsyncLoadingCache<String, Optional<User>> verdicts;
+    private final FairQueue<Caller> checks = new FairQueue<>(hasher, MAX_WAITING_FOR_ONE_CALLER);
+    private final AsyncCache<String, Optional<User>> verdicts =
+            Caffeine.newBuilder().maximumSize(10_000).buildAsync();
 
     public Authenticator(Users users) {
-        verdicts = Caffeine.newBuilder()
-                .maximumSize(10_000)
-                .buildAsync((header, _) -> CompletableFuture.supplyAsync(() -> verify(users, header), hasher));
+        this.users = users;
     }
 
     /** Completes with the caller, or fails with a 401 or a 429. It does not block. */
-    public CompletableFuture<User> userOf(@Nullable String header) {
+    public CompletableFuture<User> userOf(@Nullable String header, String address) {
         if (header == null
                 || header.length() > MAX_HEADER_LENGTH
                 || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
@@ -46,26 +44,31 @@ public final class Authenticator implements AutoCloseable {
                     unauthorized("this cluster needs a user name and password, sent by basic authentication"));
         }
         try {
-            return verdicts.get(header)
+            return verdicts.get(header, (_, _) -> verify(header, address))
                     .thenApply(user -> user.orElseThrow(() -> unauthorized("wrong user name or password")));
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(
-                    SluiceException.rejected("too many new passwords are waiting to be checked"));
+                    SluiceException.rejected("too many new passwords from this address are waiting to be checked"));
         }
     }
 
-    private static Optional<User> verify(Users users, String header) {
-        byte[] decoded;
+    private CompletableFuture<Optional<User>> verify(String header, String address) {
+        String[] parts = decode(header).split(":", 2);
+        if (parts.length < 2) return CompletableFuture.completedFuture(Optional.empty());
+        String name = parts[0];
+        Caller caller = new Caller(address, users.has(name) ? name : null);
+        return CompletableFuture.supplyAsync(
+                () -> users.verify(name, parts[1]).map(role -> new User(name, role)),
+                check -> checks.add(caller, check));
+    }
+
+    private static String decode(String header) {
         try {
-            decoded =
-                    Base64.getDecoder().decode(header.substring(SCHEME.length()).strip());
-        } catch (IllegalArgumentException e) {
-            return Optional.empty();
+            return new String(
+                    Base64.getDecoder().decode(header.substring(SCHEME.length()).strip()), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException notBase64) {
+            return "";
         }
-        String[] parts = new String(decoded, StandardCharsets.UTF_8).split(":", 2);
-        return parts.length == 2
-                ? users.verify(parts[0], parts[1]).map(role -> new User(parts[0], role))
-                : Optional.empty();
     }
 
     private static SluiceException unauthorized(String reason) {

@@ -39,6 +39,10 @@ public final class Users {
         return role + ":" + PasswordHash.of(password).text();
     }
 
+    boolean has(String name) {
+        return accounts.containsKey(name);
+    }
+
     /** The user's role, if the password is right. It is slow on purpose, and as slow for a name that is unknown. */
     Optional<Role> verify(String name, String password) {
         Account account = accounts.getOrDefault(name, new Account(Role.READ, PasswordHash.NOBODY));

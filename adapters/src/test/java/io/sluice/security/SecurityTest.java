@@ -70,12 +70,12 @@ class SecurityTest {
         SecurityFiles.putUser(security, "feed", Role.WRITE);
         try (Authenticator authenticator = new Authenticator(security.users())) {
             assertThat(authenticator
-                            .userOf(security.authorization("feed"))
+                            .userOf(security.authorization("feed"), "here")
                             .join()
                             .role())
                     .isEqualTo(Role.WRITE);
             assertThat(authenticator
-                            .userOf(security.authorization("read"))
+                            .userOf(security.authorization("read"), "here")
                             .join()
                             .role())
                     .isEqualTo(Role.READ);
@@ -86,7 +86,9 @@ class SecurityTest {
                     basic("admin"),
                     basic("nobody:"),
                     basic("admin:" + security.password("read")))) {
-                assertThat(statusOf(authenticator.userOf(header))).as(header).isEqualTo(401);
+                assertThat(statusOf(authenticator.userOf(header, "here")))
+                        .as(header)
+                        .isEqualTo(401);
             }
         }
     }
@@ -94,11 +96,11 @@ class SecurityTest {
     @Test
     void aFloodOfWrongPasswordsIsRefusedWhileKnownUsersGoOn() {
         try (Authenticator authenticator = new Authenticator(security.users())) {
-            authenticator.userOf(security.authorization("read")).join();
+            authenticator.userOf(security.authorization("read"), "here").join();
             List<CompletableFuture<User>> flood = IntStream.range(0, 200)
-                    .mapToObj(i -> authenticator.userOf(basic("admin:" + i)))
+                    .mapToObj(i -> authenticator.userOf(basic("admin:" + i), "here"))
                     .toList();
-            assertThat(authenticator.userOf(security.authorization("read")))
+            assertThat(authenticator.userOf(security.authorization("read"), "here"))
                     .isCompletedWithValue(new User("read", Role.READ));
             assertThat(flood.stream().filter(CompletableFuture::isDone).map(SecurityTest::statusOf))
                     .contains(429)

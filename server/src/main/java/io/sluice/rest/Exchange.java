@@ -65,7 +65,6 @@ final class Exchange {
     private Presentation presentation = Presentation.PLAIN;
     private @Nullable RequestBody body;
     private boolean awaitsContinue;
-    private long declaredBytes;
     private long stallTimer = -1;
     private volatile boolean clientLeft;
     private volatile @Nullable CompletableFuture<?> cancellable;
@@ -87,7 +86,8 @@ final class Exchange {
             admit(User.ANYONE);
             return;
         }
-        CompletableFuture<User> user = authenticator.userOf(http.getHeader(HttpHeaders.AUTHORIZATION));
+        CompletableFuture<User> user = authenticator.userOf(
+                http.getHeader(HttpHeaders.AUTHORIZATION), http.remoteAddress().host());
         if (user.state() == Future.State.SUCCESS) {
             admit(user.join());
             return;
@@ -125,7 +125,7 @@ final class Exchange {
 
     private void readBody(Route route, RestRequest head) {
         String length = http.getHeader(HttpHeaders.CONTENT_LENGTH);
-        declaredBytes = length == null ? -1 : Long.parseLong(length);
+        long declaredBytes = length == null ? -1 : Long.parseLong(length);
         RequestBody incoming = new RequestBody(
                 memory,
                 services.budget().limitBytes(),
@@ -135,6 +135,7 @@ final class Exchange {
         body = incoming;
         http.handler(chunk -> onChunk(route, incoming, chunk));
         http.endHandler(_ -> onEnd(route, head, incoming));
+        if (declaredBytes > 0 || http.headers().contains(HttpHeaders.TRANSFER_ENCODING)) watchForStall(incoming);
         if (awaitsContinue) http.response().writeContinue();
         awaitsContinue = false;
     }
@@ -145,13 +146,12 @@ final class Exchange {
             if (incoming.size() == 0 && route.takesBody())
                 RequestBody.checkType(http.getHeader(HttpHeaders.CONTENT_TYPE));
             incoming.append(chunk);
-            if (stallTimer < 0 && incoming.size() != declaredBytes) watchForStall(incoming);
         } catch (SluiceException e) {
             refuse(e);
         }
     }
 
-    /** A client that stops halfway through a body would otherwise hold its share of the budget for ever. */
+    /** A client that stops before or within its body would otherwise hold its share of the budget for ever. */
     private void watchForStall(RequestBody incoming) {
         int sizeBefore = incoming.size();
         stallTimer = context.owner().setTimer(Outgoing.PROGRESS_MILLIS, _ -> {

@@ -56,6 +56,8 @@ public final class RestServer implements AutoCloseable {
     /** Until its headers are complete a request counts nowhere, and they can take 32 KB. */
     private static final long MAX_CONNECTIONS = HeapShares.ofThisProcess().heapBytes() / (128 << 10);
 
+    private static final String READY = "/_ready";
+
     private static final Duration SHUTDOWN_GRACE = Duration.ofSeconds(10);
 
     /**
@@ -66,13 +68,19 @@ public final class RestServer implements AutoCloseable {
      * @param memory the budget that each request counts against
      * @param linger how long an idle connection outlasts the port
      */
-    public record Options(String host, int port, @Nullable Security security, MemoryBudget memory, Duration linger) {
+    public record Options(
+            String host,
+            int port,
+            @Nullable Security security,
+            MemoryBudget memory,
+            Duration linger,
+            long maxConnections) {
         public Options(String host, int port, @Nullable Security security, MemoryBudget memory) {
-            this(host, port, security, memory, Duration.ofSeconds(2));
+            this(host, port, security, memory, Duration.ofSeconds(2), MAX_CONNECTIONS);
         }
 
         public Options lingering(Duration time) {
-            return new Options(host, port, security, memory, time);
+            return new Options(host, port, security, memory, time, maxConnections);
         }
     }
 
@@ -93,7 +101,7 @@ public final class RestServer implements AutoCloseable {
             Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final ListeningSocket socket = new ListeningSocket();
-    private final AtomicInteger connections = new AtomicInteger();
+    private final OpenConnections connections;
     private final Exchange.Services services;
     private final BooleanSupplier ready;
     private final Duration linger;
@@ -107,6 +115,7 @@ public final class RestServer implements AutoCloseable {
             BooleanSupplier ready) {
         this.ready = ready;
         this.linger = options.linger();
+        this.connections = new OpenConnections(options.maxConnections());
         Route metrics = Route.named("metrics", Role.READ)
                 .on("GET", "/_metrics")
                 .to(_ -> CompletableFuture.supplyAsync(() -> scrape(registry), workers));
@@ -187,8 +196,7 @@ public final class RestServer implements AutoCloseable {
         return context.owner()
                 .createHttpServer(options)
                 .connectionHandler(connection -> {
-                    connection.closeHandler(_ -> connections.decrementAndGet());
-                    if (connections.incrementAndGet() > MAX_CONNECTIONS) connection.close();
+                    connections.onOpened(context.owner(), connection);
                     socket.learnFrom(connection);
                     Lingering.addTo(connection, linger);
                 })
@@ -199,12 +207,13 @@ public final class RestServer implements AutoCloseable {
     }
 
     private void handle(Context context, LoopBacklog backlog, HttpServerRequest request) {
+        connections.onRequest(context.owner(), request, !READY.equals(request.path()));
         Outgoing.whenEarlierAnswersAreRead(request, () -> begin(context, backlog, request));
     }
 
     private void begin(Context context, LoopBacklog backlog, HttpServerRequest request) {
         if (closing) request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
-        if (!"/_ready".equals(request.path())) {
+        if (!READY.equals(request.path())) {
             new Exchange(services, context, backlog, request).start();
             return;
         }

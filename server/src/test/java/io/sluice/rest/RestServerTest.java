@@ -80,7 +80,7 @@ class RestServerTest {
                 Route.named("hold_read", Role.READ).on("GET", "/_hold").to(_ -> hold()));
         server = RestServer.start(
                 vertx,
-                new RestServer.Options("127.0.0.1", 0, null, BUDGET, Duration.ZERO),
+                new RestServer.Options("127.0.0.1", 0, null, BUDGET).lingering(Duration.ZERO),
                 routes,
                 Metrics.newRegistry(),
                 READY::get);
@@ -106,7 +106,7 @@ class RestServerTest {
 
     @Test
     void aServerThatHasStoppedListeningStillAnswersOnAnIdleConnection() throws Exception {
-        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET, Duration.ofMinutes(1));
+        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET).lingering(Duration.ofMinutes(1));
         RestServer stopping = RestServer.start(vertx, options, List.of(), Metrics.newRegistry(), () -> true);
         int port = stopping.port();
         Thread closer = Thread.ofPlatform().unstarted(stopping::close);
@@ -122,7 +122,7 @@ class RestServerTest {
     @Test
     void aConnectionThatWaitsForABusyEventLoopOutlastsThePort() throws Exception {
         Vertx oneLoop = Vertxes.start(new VertxOptions().setEventLoopPoolSize(1));
-        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET, Duration.ofMinutes(1));
+        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET).lingering(Duration.ofMinutes(1));
         RestServer stopping = RestServer.start(oneLoop, options, List.of(), Metrics.newRegistry(), () -> true);
         int port = stopping.port();
         try (Socket first = new Socket(InetAddress.getLoopbackAddress(), port)) {

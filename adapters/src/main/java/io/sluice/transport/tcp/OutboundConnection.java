@@ -42,6 +42,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
         this.address = address;
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
+                .resolver(PeerNames.OF_THIS_PROCESS)
                 .channelFactory(wiring.sockets())
                 .option(ChannelOption.TCP_NODELAY, true)
                 .handler(new ChannelInboundHandlerAdapter())

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
+import io.sluice.rest.Errors;
 import io.sluice.rest.IndexTarget;
 import io.sluice.source.SourceFilter;
 import io.sluice.write.Operation;
@@ -80,7 +81,7 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
         // A missing index was not created for it, and would have had one shard.
         if (item == null)
             return outcome instanceof Outcome.Missing
-                    ? error.put("index", index).put("shard", "0")
+                    ? Errors.inMissingIndex(error, index).put("shard", "0")
                     : error;
         return error.put("index", index)
                 .put("shard", Integer.toString(item.shard().number()))

@@ -131,8 +131,11 @@ class HighLevelCallsTest {
         assertThatThrownBy(() -> client.get(new GetRequest("nope", "1"), DEFAULT))
                 .asString()
                 .contains("no such index [nope]");
-        var bulk = new BulkRequest().add(new DeleteRequest("nope", "1")).add(new UpdateRequest(INDEX, "2").doc(SOURCE));
-        assertThat(client.bulk(bulk, DEFAULT).buildFailureMessage()).contains("[0]", "[1]");
+        var bulk = new BulkRequest()
+                .add(new DeleteRequest("nope", "1"))
+                .add(new UpdateRequest("nope", "1").doc(SOURCE))
+                .add(new UpdateRequest(INDEX, "2").doc(SOURCE));
+        assertThat(client.bulk(bulk, DEFAULT).buildFailureMessage()).contains("[0]", "[1]", "[2]");
     }
 
     @Test

@@ -1,0 +1,13 @@
+# Wrong passwords kept out every user whom a node had not yet seen
+
+**Found by** an independent stress test.
+
+**How it showed.** With 20 connections sending wrong passwords, 14 of 15 tries with a right one got a 429.
+
+**Cause.** All callers shared one queue of 16 checks.
+
+**Fix.** Each pair of client address and user name has its own queue, and they take turns (`FairQueue`). All unknown names count as one, or made-up names would each get a turn. Not hashing for them would be cheaper, but the answer's speed would tell which names exist. A flood with a user's own name, from that user's own address, on more than 64 connections, can still refuse that user's first request.
+
+**Cost.** None for a user who is known.
+
+**Test.** `AuthenticatorTest`.

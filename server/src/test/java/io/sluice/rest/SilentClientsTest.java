@@ -1,0 +1,87 @@
+package io.sluice.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.http.Vertxes;
+import io.sluice.json.Json;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.metrics.Metrics;
+import io.sluice.security.Role;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SilentClientsTest {
+    private static final int MAX_CONNECTIONS = 16;
+    private static final String WHOLE = "POST /work HTTP/1.1\r\nHost: x\r\n\r\n";
+
+    private final Vertx vertx = Vertxes.start();
+    private final MemoryBudget budget = new MemoryBudget(1 << 24);
+    private final List<Socket> sockets = new ArrayList<>();
+    private final RestServer server = RestServer.start(
+            vertx,
+            new RestServer.Options("127.0.0.1", 0, null, budget, Duration.ZERO, MAX_CONNECTIONS),
+            List.of(Route.named("work", Role.WRITE)
+                    .on("POST", "/work")
+                    .body()
+                    .to(_ -> CompletableFuture.completedFuture(RestResponse.ok(Json.object())))),
+            Metrics.newRegistry(),
+            () -> true);
+
+    SilentClientsTest() throws IOException {}
+
+    @AfterEach
+    void stop() throws IOException {
+        for (Socket socket : sockets) socket.close();
+        server.close();
+        vertx.close().await();
+    }
+
+    @Test
+    void connectionsThatWereNeverServedGiveWayToNewOnes() throws IOException {
+        Socket user = open("");
+        assertThat(ask(user, WHOLE)).startsWith("HTTP/1.1 200");
+        for (int i = 0; i < 4 * MAX_CONNECTIONS; i++)
+            assertThat(ask(open(""), "GET /_ready HTTP/1.1\r\nHost: x\r\n\r\n")).startsWith("HTTP/1.1 200");
+        assertThat(ask(user, WHOLE)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void headersAndBodiesThatNeverComeHaveADeadlineAndAnIdleUserHasNone() throws IOException {
+        Socket user = open("");
+        assertThat(ask(user, WHOLE)).startsWith("HTTP/1.1 200");
+        List<Socket> noHeaders = List.of(open(""), open("POST /work HTTP/1.1\r\nHo"));
+        List<Socket> noBody = List.of(
+                open("POST /work HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n"),
+                open("POST /work HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n"));
+
+        for (Socket socket : noBody) assertThat(ask(socket, "")).startsWith("HTTP/1.1 408");
+        for (Socket socket : noHeaders)
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        assertThat(ask(user, WHOLE)).startsWith("HTTP/1.1 200");
+    }
+
+    private Socket open(String start) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
+        sockets.add(socket);
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(start.getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+
+    /** Reads to the first closing brace, which ends each short answer here. */
+    private static String ask(Socket socket, String request) throws IOException {
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        StringBuilder answer = new StringBuilder();
+        for (int next; (next = socket.getInputStream().read()) >= 0 && next != '}'; ) answer.append((char) next);
+        return answer.toString();
+    }
+}
