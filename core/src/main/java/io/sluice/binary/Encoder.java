@@ -1,5 +1,6 @@
 package io.sluice.binary;
 
+import io.sluice.error.SluiceException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -10,6 +11,14 @@ import org.jspecify.annotations.Nullable;
 public final class Encoder {
     private byte[] buffer = new byte[256];
     private int size;
+    private boolean exact;
+
+    /** One that throws a 400 for text that UTF-8 cannot hold, where others write a question mark. */
+    public static Encoder exact() {
+        Encoder out = new Encoder();
+        out.exact = true;
+        return out;
+    }
 
     /** Seven bits a byte, lowest first. A negative value takes ten bytes. */
     public Encoder number(long value) {
@@ -56,6 +65,10 @@ public final class Encoder {
     }
 
     public Encoder string(String value) {
+        if (exact && !StandardCharsets.UTF_8.newEncoder().canEncode(value)) {
+            throw SluiceException.illegalArgument("a text with an unpaired surrogate, such as \\ud83d alone, cannot be stored."
+                    + " In a pattern, write the whole character, as in \\x{1F600}");
+        }
         return bytes(value.getBytes(StandardCharsets.UTF_8));
     }
 

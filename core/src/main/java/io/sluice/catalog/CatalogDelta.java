@@ -54,8 +54,11 @@ record CatalogDelta(
     }
 
     byte[] toBytes() {
-        Encoder out = new Encoder().number(baseVersion);
-        changed.writeTo(out);
+        return toBytes(new Encoder());
+    }
+
+    byte[] toBytes(Encoder out) {
+        changed.writeTo(out.number(baseVersion));
         return out.strings(removed).optional(holds, Holds::writeTo).toBytes();
     }
 

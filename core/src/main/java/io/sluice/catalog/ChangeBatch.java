@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import io.sluice.binary.Encoder;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.error.SluiceException;
 import java.util.ArrayList;
@@ -73,11 +74,14 @@ final class ChangeBatch {
         }
     }
 
-    /** What nodes cannot read back, such as JSON that is nested too deeply, would stop the whole cluster. */
+    /**
+     * What nodes cannot read back, such as JSON that is nested too deeply, would stop the whole cluster. What they read back
+     * changed would have them index a document otherwise than this node does, or not at all.
+     */
     private static Catalog requireReadable(Catalog before, Catalog after) {
         try {
             Catalog read = CatalogDelta.fromBytes(
-                            CatalogDelta.between(before, after).toBytes())
+                            CatalogDelta.between(before, after).toBytes(Encoder.exact()))
                     .changed();
             for (IndexMetadata index : read.indices().values()) {
                 if (!index.definition().isReference()) index.mappings();

@@ -1,0 +1,37 @@
+package io.sluice.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.json.Json;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ChangeBatchTest {
+    private final ChangeBatch batch = new ChangeBatch();
+
+    @Test
+    void textThatWouldBeReadBackChangedIsRefusedAlone() {
+        ObjectNode half = Json.object().put("pattern", "\ud83d[\ude00-\ude4f]");
+        ObjectNode whole = Json.object().put("pattern", "\ud83d\ude00");
+        List<CompletableFuture<CatalogDelta>> refused = List.of(
+                create("settings", half, whole, whole),
+                create("mappings", whole, half, whole),
+                create("aliases", whole, whole, Json.object().set("a", half)));
+        var _ = create("fine", whole, whole, Json.object().set("a", whole));
+
+        Catalog empty = Catalog.empty(new Random(1));
+        Catalog stored = batch.applyTo(empty);
+        batch.onStored(CatalogDelta.between(empty, stored));
+
+        assertThat(stored.indices()).containsOnlyKeys("fine");
+        for (var outcome : refused) assertThatThrownBy(outcome::join).hasMessageContaining("unpaired surrogate");
+    }
+
+    private CompletableFuture<CatalogDelta> create(String name, ObjectNode settings, ObjectNode mappings, ObjectNode aliases) {
+        return batch.add(old -> old.with(new IndexMetadata(name, "u" + name, 0, 1, 0, 1_000, settings, mappings, 1, aliases)));
+    }
+}
