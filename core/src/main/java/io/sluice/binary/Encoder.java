@@ -66,8 +66,9 @@ public final class Encoder {
 
     public Encoder string(String value) {
         if (exact && !StandardCharsets.UTF_8.newEncoder().canEncode(value)) {
-            throw SluiceException.illegalArgument("a text with an unpaired surrogate, such as \\ud83d alone, cannot be stored."
-                    + " In a pattern, write the whole character, as in \\x{1F600}");
+            throw SluiceException.illegalArgument(
+                    "a text with an unpaired surrogate, such as \\ud83d alone, cannot be stored."
+                            + " In a pattern, write the whole character, as in \\x{1F600}");
         }
         return bytes(value.getBytes(StandardCharsets.UTF_8));
     }

@@ -1,7 +1,7 @@
 package io.sluice.catalog;
 
-import io.sluice.binary.Encoder;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import java.util.ArrayList;
 import java.util.List;

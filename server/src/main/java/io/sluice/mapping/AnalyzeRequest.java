@@ -7,6 +7,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedText;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class AnalyzeRequest {
     private static final int MAX_TOKENS = 10_000;
     private static final int MAX_LENGTH = 100_000;
+    /** In the tree, and twice in the answer. */
+    private static final int COPIES_OF_A_TOKEN = 3;
 
     /** An analyzer, and the positions that it leaves empty between the values of an array. */
     private record Analysis(Analyzer analyzer, int positionGap) {}
@@ -46,11 +49,13 @@ public final class AnalyzeRequest {
         options.finish();
         ObjectNode response = Json.object();
         try {
-            listTokens(analysis, texts, response.putArray("tokens"));
+            return Meter.forTexts().run(() -> {
+                listTokens(analysis, texts, response.putArray("tokens"));
+                return response;
+            });
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return response;
     }
 
     private static Analysis analysis(@Nullable Schema ofIndex, JsonOptions options) {
@@ -91,6 +96,7 @@ public final class AnalyzeRequest {
                 while (stream.incrementToken()) {
                     if (tokens.size() == MAX_TOKENS)
                         throw SluiceException.illegalArgument("[_analyze] shows at most " + MAX_TOKENS + " tokens");
+                    Meter.current().addBytes((long) COPIES_OF_A_TOKEN * Character.BYTES * term.length());
                     position += increment.getPositionIncrement();
                     ObjectNode token = tokens.addObject()
                             .put("token", term.toString())

@@ -19,7 +19,8 @@ final class CopyTargets {
             for (String target : field.copyTo()) {
                 String fault = fault(root, target);
                 if (fault != null)
-                    faults.add("[copy_to] of field [" + field.name() + "] names [" + target + "], which " + fault);
+                    faults.add("[copy_to] of field [" + field.name() + "] names [" + MappingSize.shown(target)
+                            + "], which " + fault);
             }
         }
         return faults;
@@ -34,7 +35,7 @@ final class CopyTargets {
             if (!(reached instanceof MappedObject object)) return "lies inside another field";
             if (!object.enabled()) return "lies inside an object that is not enabled";
             reached = object.children().get(name);
-            if (reached == null) return null;
+            if (reached == null) return MappingSize.faultOf("", target);
         }
         return reached instanceof MappedObject ? "is an object" : null;
     }

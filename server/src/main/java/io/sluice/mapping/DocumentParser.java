@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.MeteredPattern;
 import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.Mapped;
@@ -16,6 +17,9 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedObject.Dynamic;
+import io.sluice.memory.HeapShares;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,12 +28,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a document's source into Lucene fields in one streaming pass. What the index writer would refuse is a 400. */
 public final class DocumentParser {
     /** The most Lucene fields that one document may make. */
     public static final int MAX_VALUES = 100_000;
+
+    /** A Lucene field as an object, and its value in the writer's buffer. */
+    private static final int BYTES_FOR_A_FIELD = 72;
 
     private static final int PREVIEW_LENGTH = 100;
 
@@ -42,6 +50,8 @@ public final class DocumentParser {
     private final List<IndexableField> fields = new ArrayList<>(48);
     private final Map<String, JsonNode> additions = new LinkedHashMap<>();
     private final boolean lenient;
+    private final Meter meter = Meter.current();
+    private long addedCharacters;
     private boolean copying;
 
     private DocumentParser(Schema schema, String id, JsonParser json, boolean lenient) {
@@ -72,6 +82,7 @@ public final class DocumentParser {
     }
 
     private static DocumentParser read(Schema schema, String id, byte[] source, boolean lenient) {
+        if (!Meter.isRunning()) return meterOfItsOwn().run(() -> read(schema, id, source, lenient));
         try (JsonParser json = Json.MAPPER.getFactory().createParser(source)) {
             if (!(json instanceof UTF8StreamJsonParser) || json.nextToken() != JsonToken.START_OBJECT) {
                 throw SluiceException.mapping("failed to parse: a document must be a JSON object in UTF-8");
@@ -88,6 +99,12 @@ public final class DocumentParser {
 
             throw SluiceException.mapping("failed to parse: " + Json.complaint(e));
         }
+    }
+
+    /** For a caller that only asks whether a document fits. The primary that indexes it measures its plain texts. */
+    private static Meter meterOfItsOwn() {
+        MemoryClaim alone = new MemoryBudget(HeapShares.ofThisProcess().requests()).open();
+        return Meter.forNewDocument(new Meter.Shared(Long.MAX_VALUE), made -> alone.add(made - alone.bytes()));
     }
 
     private void object(MappedObject object) throws IOException {
@@ -189,12 +206,20 @@ public final class DocumentParser {
         try {
             if (fields.size() >= MAX_VALUES)
                 throw SluiceException.mapping("a document may index at most " + MAX_VALUES + " values");
+            int before = fields.size();
             field.index(token, text, fields);
+            for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
             if (!field.ignoresMalformed()) refuse(malformed(field, text, String.valueOf(e.getMessage())));
         } catch (SluiceException e) {
             refuse(e);
         }
+    }
+
+    /** A text is one string in all the fields that it goes to, but each keyword has bytes of its own, as a term and as a value. */
+    private static long bytesOf(IndexableField field) {
+        BytesRef term = field.numericValue() == null ? field.binaryValue() : null;
+        return term == null ? BYTES_FOR_A_FIELD : 2L * (BYTES_FOR_A_FIELD + term.length) + term.bytes.length;
     }
 
     /** Refuses the document, or in a lenient pass only the current value. */
@@ -237,6 +262,7 @@ public final class DocumentParser {
         ObjectNode templated = schema.templated(parent.prefix(), name, usual);
         if (templated == null && parent.dynamic() == Dynamic.STRICT_ALLOW_TEMPLATES) throw notAllowed(parent, name);
         if (templated == null && parent.dynamic() == Dynamic.FALSE_ALLOW_TEMPLATES) return false;
+        MappingSize.requireName(parent.prefix(), name);
         add(parent.prefix() + name, Objects.requireNonNullElse(templated, usual));
         return templated == null;
     }
@@ -257,6 +283,8 @@ public final class DocumentParser {
         JsonNode earlier = additions.putIfAbsent(name, definition);
         // Taking the first type of [1, 1.5] would silently truncate the second value.
         if (earlier != null) MappingMerger.requireSameType(earlier, definition, name);
+        if (earlier == null) addedCharacters += name.length() + MappingSize.textOf(definition);
+        if (addedCharacters > MappingSize.MAX_CHARACTERS) throw MappingSize.tooLarge();
         if (additions.size() > schema.rules().maxFields())
             throw MappingCompiler.tooManyFields(schema.rules().maxFields());
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /**
  * A rule that gives some new fields a mapping other than the usual one.
@@ -22,6 +23,8 @@ record DynamicTemplate(String kind, Predicate<String> names, Predicate<String> p
     private static final List<String> KINDS = List.of("string", "long", "double", "boolean", "date", "object");
 
     private static final List<String> OBJECT_OPTIONS = List.of("type", "dynamic", "enabled", "properties");
+
+    private static final Pattern NAME = Pattern.compile("{name}", Pattern.LITERAL);
 
     private enum Syntax {
         SIMPLE,
@@ -101,6 +104,8 @@ record DynamicTemplate(String kind, Predicate<String> names, Predicate<String> p
 
     ObjectNode apply(String name, ObjectNode usual) {
         String type = usual.path("type").asText();
+        long names = NAME.matcher(mapping.toString()).results().count();
+        if (names * name.length() > MappingSize.MAX_CHARACTERS) throw MappingSize.tooLarge();
         ObjectNode definition = (ObjectNode)
                 fill(mapping, text -> text.replace("{dynamic_type}", type).replace("{name}", name));
         if (!definition.has("type")) definition.put("type", type);

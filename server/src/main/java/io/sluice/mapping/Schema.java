@@ -63,7 +63,8 @@ public final class Schema {
 
     /** As {@link #of}, with the checks that only a mapping which is not stored yet must pass. */
     public static Schema ofNew(ObjectNode settings, ObjectNode mappings) {
-        Schema schema = of(settings, mappings);
+        IndexRules rules = IndexRules.of(settings);
+        Schema schema = new Schema(rules, merged(rules, Json.object(), mappings, false));
         schema.refuseCopyFaultsBeyond(List.of());
         return schema;
     }
@@ -182,13 +183,19 @@ public final class Schema {
     }
 
     private Schema merge(ObjectNode addition, boolean keepExisting) {
-        var merged = new Schema(rules, new MappingMerger(rules.maxDepth(), keepExisting).merge(mappings(), addition));
+        var merged = new Schema(rules, merged(rules, mappings(), addition, keepExisting));
         MappingMerger.requireCompatible(root, merged.root, "_doc");
         // A document that was written without a key could no longer be read, updated or deleted by its id.
         if (merged.routingRequired() != routingRequired())
             throw MappingMerger.conflict("_routing", "required", routingRequired(), merged.routingRequired());
         // A stored mapping may have such a fault from before they were refused, and can still be extended.
         merged.refuseCopyFaultsBeyond(CopyTargets.faults(root, fields.values()));
+        return merged;
+    }
+
+    private static ObjectNode merged(IndexRules rules, ObjectNode stored, ObjectNode addition, boolean keepExisting) {
+        ObjectNode merged = new MappingMerger(rules.maxDepth(), keepExisting).merge(stored, addition);
+        MappingSize.requireWithinLimits(stored, merged);
         return merged;
     }
 

@@ -81,6 +81,12 @@ final class FieldQueryBuilder extends QueryBuilder {
     }
 
     @Override
+    protected @Nullable Query createFieldQuery(
+            Analyzer analyzer, BooleanClause.Occur operator, String name, String text, boolean quoted, int slop) {
+        return matcher.scope().meter().run(() -> super.createFieldQuery(analyzer, operator, name, text, quoted, slop));
+    }
+
+    @Override
     protected Query analyzeGraphBoolean(String name, TokenStream stream, BooleanClause.Occur operator)
             throws IOException {
         sawGraph = true;

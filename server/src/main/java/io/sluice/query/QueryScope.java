@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.AutomatonQuery;
@@ -17,6 +18,7 @@ final class QueryScope {
 
     private final Schema schema;
     private final long nowMillis;
+    private final Meter meter = Meter.forQuery();
     private boolean usedNow;
     private int clauses;
     private long automatonBytes;
@@ -45,6 +47,11 @@ final class QueryScope {
 
     Schema schema() {
         return schema;
+    }
+
+    /** For all the texts that the query analyzes. */
+    Meter meter() {
+        return meter;
     }
 
     long now() {

@@ -31,7 +31,9 @@ class ChangeBatchTest {
         for (var outcome : refused) assertThatThrownBy(outcome::join).hasMessageContaining("unpaired surrogate");
     }
 
-    private CompletableFuture<CatalogDelta> create(String name, ObjectNode settings, ObjectNode mappings, ObjectNode aliases) {
-        return batch.add(old -> old.with(new IndexMetadata(name, "u" + name, 0, 1, 0, 1_000, settings, mappings, 1, aliases)));
+    private CompletableFuture<CatalogDelta> create(
+            String name, ObjectNode settings, ObjectNode mappings, ObjectNode aliases) {
+        return batch.add(
+                old -> old.with(new IndexMetadata(name, "u" + name, 0, 1, 0, 1_000, settings, mappings, 1, aliases)));
     }
 }

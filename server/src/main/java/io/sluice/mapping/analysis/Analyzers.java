@@ -5,8 +5,10 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -53,6 +55,11 @@ public final class Analyzers {
         sections.finish();
     }
 
+    /** The same analysis with no {@link Meter}, for a text that has been measured, and must not be refused half-way. */
+    public static Analyzer unmetered(Analyzer analyzer) {
+        return analyzer instanceof Chain.Built custom ? custom.unmetered() : analyzer;
+    }
+
     public @Nullable Analyzer analyzer(String name) {
         Analyzer defined = analyzers.get(name);
         if (defined != null) return defined;
@@ -89,11 +96,16 @@ public final class Analyzers {
         if (steps.stream().mapToDouble(CharFilters.Step::growth).reduce(1, (one, other) -> one * other) > MAX_GROWTH) {
             throw options.error("has character filters that can make a text more than " + MAX_GROWTH + " times longer");
         }
+        Set<Trait> traits =
+                steps.stream().flatMap(step -> step.traits().stream()).collect(Collectors.toCollection(HashSet::new));
+        if (steps.stream().anyMatch(step -> step.growth() > 1)
+                || (tokenizer != null && Tokenizers.multiplies(definition("tokenizer", tokenizer))))
+            traits.add(Trait.MULTIPLIES);
         Chain chain = new Chain(
                 steps.stream().map(CharFilters.Step::wrap).toList(),
                 tokenizer == null ? KeywordTokenizer::new : tokenizer(tokenizer),
                 List.of(),
-                steps.stream().flatMap(step -> step.traits().stream()).collect(Collectors.toSet()));
+                traits);
         for (JsonNode reference : filters) {
             Chain.Filter filter = filter(reference, chain);
             if (tokenizer == null && filter.kind() != Chain.Kind.NORMALIZING) {
@@ -133,14 +145,15 @@ public final class Analyzers {
         return step("filter", reference, options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff));
     }
 
+    private JsonNode definition(String section, JsonNode reference) {
+        if (!reference.isTextual()) return reference;
+        JsonNode defined = settings.path(section).get(reference.asText());
+        if (defined == null && section.equals("filter")) defined = PRESET_FILTERS.get(reference.asText());
+        return defined != null ? defined : Json.object().set("type", reference);
+    }
+
     private <T> T step(String section, JsonNode reference, Function<JsonOptions, T> factory) {
-        JsonNode definition = reference;
-        if (reference.isTextual()) {
-            JsonNode defined = settings.path(section).get(reference.asText());
-            if (defined == null && section.equals("filter")) defined = PRESET_FILTERS.get(reference.asText());
-            definition = defined != null ? defined : Json.object().set("type", reference);
-        }
-        JsonOptions options = options(definition, section + " [" + reference.asText() + "]");
+        JsonOptions options = options(definition(section, reference), section + " [" + reference.asText() + "]");
         T step = factory.apply(options);
         options.finish();
         return step;

@@ -34,7 +34,11 @@ record Chain(
         }
 
         Filter with(Trait trait) {
-            return new Filter(kind, wrap, normalize, Set.of(trait));
+            return new Filter(
+                    kind,
+                    wrap,
+                    normalize,
+                    Stream.concat(traits.stream(), Stream.of(trait)).collect(Collectors.toSet()));
         }
     }
 
@@ -57,16 +61,31 @@ record Chain(
     }
 
     Analyzer toAnalyzer() {
-        return new Built();
+        return new Built(true);
     }
 
     final class Built extends Analyzer {
+        private final boolean metered;
+
+        private Built(boolean metered) {
+            this.metered = metered;
+        }
+
         boolean has(Trait trait) {
             return traits.contains(trait);
         }
 
+        Analyzer unmetered() {
+            return new Built(false);
+        }
+
         @Override
         protected Reader initReader(String field, Reader text) {
+            if (metered) {
+                MeteredText reader = new MeteredText(text, Meter.current());
+                for (UnaryOperator<Reader> charFilter : charFilters) reader = reader.through(charFilter);
+                return reader;
+            }
             Reader reader = text;
             for (UnaryOperator<Reader> charFilter : charFilters) reader = charFilter.apply(reader);
             return reader;
@@ -79,6 +98,7 @@ record Chain(
 
         @Override
         protected TokenStreamComponents createComponents(String field) {
+            if (metered) return MeteredTokens.of(Chain.this);
             Tokenizer source = tokenizer.get();
             TokenStream stream = source;
             for (Filter filter : filters) stream = filter.wrap().apply(stream);

@@ -65,6 +65,7 @@ final class TokenFilters {
             case "asciifolding" ->
                 options.flag("preserve_original", false)
                         ? new Filter(Kind.NORMALIZING, in -> new ASCIIFoldingFilter(in, true), ASCIIFoldingFilter::new)
+                                .with(Trait.MULTIPLIES)
                         : normalizing(ASCIIFoldingFilter::new);
             case "elision" -> {
                 CharArraySet given = new CharArraySet(options.words("articles"), options.flag("articles_case", false));
@@ -73,9 +74,9 @@ final class TokenFilters {
             }
             case "apostrophe" -> other(ApostropheFilter::new);
             case "reverse" -> other(ReverseStringFilter::new);
-            case "flatten_graph" -> other(FlattenGraphFilter::new);
-            case "keyword_repeat" -> other(KeywordRepeatFilter::new);
-            case "remove_duplicates" -> other(RemoveDuplicatesTokenFilter::new);
+            case "flatten_graph" -> other(FlattenGraphFilter::new).with(Trait.KEEPS_POSITION);
+            case "keyword_repeat" -> other(KeywordRepeatFilter::new).with(Trait.MULTIPLIES);
+            case "remove_duplicates" -> other(RemoveDuplicatesTokenFilter::new).with(Trait.KEEPS_POSITION);
             case "porter_stem" -> other(PorterStemFilter::new);
             case "kstem" -> other(KStemFilter::new);
             case "stemmer" -> other(Stemmers.named(options));
@@ -103,26 +104,27 @@ final class TokenFilters {
             case "edge_ngram" -> {
                 Grams grams = Grams.ofEdges(options);
                 boolean original = options.flag("preserve_original", false);
-                yield other(in -> new EdgeNGramTokenFilter(in, grams.min(), grams.max(), original));
+                yield other(in -> new EdgeNGramTokenFilter(in, grams.min(), grams.max(), original))
+                        .with(Trait.MULTIPLIES);
             }
             case "ngram" -> {
                 Grams grams = Grams.of(options, maxNgramDiff);
                 boolean original = options.flag("preserve_original", false);
-                yield other(in -> new NGramTokenFilter(in, grams.min(), grams.max(), original));
+                yield other(in -> new NGramTokenFilter(in, grams.min(), grams.max(), original))
+                        .with(Trait.MULTIPLIES);
             }
-            case "shingle" -> shingle(options, maxShingleDiff);
+            case "shingle" -> shingle(options, maxShingleDiff).with(Trait.MULTIPLIES);
             case "unique" ->
-                other(
-                        options.flag("only_on_same_position", false)
-                                ? RemoveDuplicatesTokenFilter::new
-                                : UniqueFilter::new);
-            case "stemmer_override" -> stemmerOverride(options);
+                options.flag("only_on_same_position", false)
+                        ? other(RemoveDuplicatesTokenFilter::new).with(Trait.KEEPS_POSITION)
+                        : other(UniqueFilter::new).with(Trait.KEEPS_TOKENS);
+            case "stemmer_override" -> stemmerOverride(options).with(Trait.MULTIPLIES);
             case "pattern_replace" ->
                 normalizing(PatternReplace.read(options, options.flag("all", true))::inTokens)
                         .with(Trait.METERED);
-            case "word_delimiter_graph" -> wordDelimiter(options);
-            case "synonym" -> synonyms(options, before, false);
-            case "synonym_graph" -> synonyms(options, before, true);
+            case "word_delimiter_graph" -> wordDelimiter(options).with(Trait.MULTIPLIES);
+            case "synonym" -> synonyms(options, before, false).with(Trait.MULTIPLIES);
+            case "synonym_graph" -> synonyms(options, before, true).with(Trait.MULTIPLIES);
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
     }

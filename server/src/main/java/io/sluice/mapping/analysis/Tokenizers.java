@@ -1,5 +1,6 @@
 package io.sluice.mapping.analysis;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -76,6 +77,10 @@ final class Tokenizers {
             }
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
+    }
+
+    static boolean multiplies(JsonNode definition) {
+        return definition.path("type").asText().endsWith("ngram");
     }
 
     static int maxTokenLength(JsonOptions options) {

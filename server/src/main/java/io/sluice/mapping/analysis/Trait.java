@@ -9,7 +9,13 @@ public enum Trait {
     /** It can refuse a text; see {@link MeteredPattern}. */
     METERED,
     /** Its tokens overlap so much that a query must not follow every path through them. */
-    SHINGLED;
+    SHINGLED,
+    /** It can make more tokens, or longer ones, than a text has characters; see {@link Meter}. */
+    MULTIPLIES,
+    /** It holds all the tokens of one position at once. */
+    KEEPS_POSITION,
+    /** It remembers every token that it lets through. */
+    KEEPS_TOKENS;
 
     public boolean isOf(Analyzer analyzer) {
         return analyzer instanceof Chain.Built custom && custom.has(this);

@@ -1,5 +1,6 @@
 package io.sluice.mapping.field;
 
+import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
@@ -21,7 +22,7 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
 
     IndexingAnalyzer(Analyzer analyzer, int positionGap) {
         super(GLOBAL_REUSE_STRATEGY);
-        this.analyzer = analyzer;
+        this.analyzer = Analyzers.unmetered(analyzer);
         this.positionGap = positionGap;
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.Trait;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +20,7 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
 
 /** A string that an analyzer splits into terms. */
 public final class MappedText extends MappedTerms {
@@ -46,7 +48,7 @@ public final class MappedText extends MappedTerms {
     }
 
     private final Analyzer analyzer;
-    private final boolean metered;
+    private final boolean alwaysMeasured;
     private final int positionGap;
     private final IndexingAnalyzer indexingAnalyzer;
     private final Analyzer searchAnalyzer;
@@ -62,7 +64,7 @@ public final class MappedText extends MappedTerms {
         String phraseName =
                 options.text("search_quote_analyzer", analyzers.nameIfDefined("default_search_quoted", searchName));
         analyzer = analyzers.requireAnalyzer(indexName, SluiceException::mapping);
-        metered = Trait.METERED.isOf(analyzer);
+        alwaysMeasured = Trait.METERED.isOf(analyzer) || Trait.MULTIPLIES.isOf(analyzer);
         searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
         phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);
         positionGap = options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP);
@@ -120,16 +122,22 @@ public final class MappedText extends MappedTerms {
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         if (!indexed) return;
+        Meter meter = Meter.current();
         // The standard and language analyzers cut long words, so they are spared this second pass.
-        if (metered || (text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase))) checkTerms(text);
+        boolean mayHaveLongTerm = text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase);
+        if (alwaysMeasured || mayHaveLongTerm || !meter.trusts(text.length())) measure(text, meter);
         out.add(indexingAnalyzer.field(name(), text, luceneType));
     }
 
-    private void checkTerms(String text) {
+    private void measure(String text, Meter meter) {
         try (TokenStream tokens = analyzer.tokenStream(name(), text)) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             tokens.reset();
-            while (tokens.incrementToken()) requireIndexable(term.getBytesRef());
+            while (tokens.incrementToken()) {
+                BytesRef bytes = term.getBytesRef();
+                requireIndexable(bytes);
+                meter.addTerm(name(), bytes);
+            }
             tokens.end();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -2,7 +2,6 @@ package io.sluice.write.primary;
 
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
-import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Condition;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
@@ -46,7 +45,7 @@ final class Batch {
     private final Map<String, Document> latest = new HashMap<>();
 
     private final List<Logged> written = new ArrayList<>();
-    private final MemoryClaim memory;
+    private final WriteMemory memory;
     private final int threads;
     private final IndexedAhead ahead;
     private final AtomicLong loadedBytes = new AtomicLong();
@@ -58,7 +57,7 @@ final class Batch {
             Decider decider,
             ShardDocuments documents,
             Ledger ledger,
-            MemoryClaim memory,
+            WriteMemory memory,
             int threads) {
         this.memory = memory;
         this.threads = threads;
@@ -148,9 +147,10 @@ final class Batch {
     /** After one operation is refused for overload so are the rest, or they would overtake the client's retry of it. */
     void apply(long term) throws IOException {
         Outcome refusal = null;
+        int indexers = memory.isHeavy() ? 1 : threads;
         for (int i = 0; i < prepared.length; i++) {
             Operation operation = operations.get(i);
-            if (refusal == null) ahead.from(i, prepared, ledger.maxSeqNo() + 1 + written.size(), term, threads);
+            if (refusal == null) ahead.from(i, prepared, ledger.maxSeqNo() + 1 + written.size(), term, indexers);
             Decision decision = prepared[i];
             prepared[i] = null;
             Outcome outcome = refusal != null
@@ -203,12 +203,9 @@ final class Batch {
     }
 
     private Decision decide(Operation operation, @Nullable Held current) {
-        long bytes = WriteMemory.of(
-                operation, current == null ? null : current.document().source());
-        if (!memory.tryAdd(bytes))
-            return new Decision.Answer(new Outcome.Failed(WriteMemory.refusal(operation, bytes, memory)));
         try {
-            return decider.decide(operation, current);
+            byte[] old = current == null ? null : current.document().source();
+            return memory.decide(operation, old, () -> decider.decide(operation, current));
         } catch (RuntimeException e) {
             LOG.error("a document could not be parsed", e);
             return new Decision.Answer(new Outcome.Failed(SluiceException.mapping("failed to parse: " + e)));

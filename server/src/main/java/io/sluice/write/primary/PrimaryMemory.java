@@ -13,11 +13,14 @@ import org.slf4j.LoggerFactory;
  */
 final class PrimaryMemory {
     static final long SHARD_UNFLUSHED_BYTES = 160 << 20;
+    /** What Lucene buffers for plain text in which no word repeats. */
+    static final int MOST_BYTES_FOR_A_CHARACTER = 14;
 
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryMemory.class);
 
     private final long unflushedLimit;
     private final long amendedLimit;
+    private final ReplayRoom replayRoom = new ReplayRoom(this);
     private final Set<ShardDocuments> shards = ConcurrentHashMap.newKeySet();
 
     PrimaryMemory(long heapBytes) {
@@ -34,6 +37,15 @@ final class PrimaryMemory {
         return Math.clamp(documents.helpers().size() / Math.max(1, rivals), 1, wanted);
     }
 
+    /** A batch on every core may index so much plain text unmeasured, and together they stay within the limit. */
+    long trustedCharacters(ShardDocuments documents) {
+        return unflushedLimit / MOST_BYTES_FOR_A_CHARACTER / documents.helpers().size();
+    }
+
+    ReplayRoom replayRoom() {
+        return replayRoom;
+    }
+
     void add(ShardDocuments documents) {
         shards.add(documents);
     }
@@ -44,16 +56,18 @@ final class PrimaryMemory {
 
     /** Flushes if a shard that has grown, or the node, is over its limit. The delay is what slows a bulk load down. */
     void relieve(ShardDocuments grown, boolean busy) {
-        ShardDocuments largest = grown;
-        long total = 0;
-        for (ShardDocuments shard : shards) {
-            total += shard.unflushedBytes();
-            if (shard.unflushedBytes() > largest.unflushedBytes()) largest = shard;
-        }
         try {
             if (grown.unflushedBytes() > SHARD_UNFLUSHED_BYTES) grown.flush();
-            // A busy shard's next turn comes soon, and a quiet one's writes should not wait for its flush.
-            else if (total > (busy || largest.equals(grown) ? unflushedLimit : unflushedLimit / 4 * 5)) largest.flush();
+            // Others may have grown too, while their own threads waited for the same flush as this one.
+            for (int left = shards.size(); left > 0 && unflushedBytes() > unflushedLimit; left--) {
+                ShardDocuments largest = shards.stream()
+                        .max(Comparator.comparingLong(ShardDocuments::unflushedBytes))
+                        .orElse(grown);
+                // A busy shard's next turn comes soon, and a quiet one's writes should not wait for its flush.
+                long limit = busy || largest.equals(grown) ? unflushedLimit : unflushedLimit / 4 * 5;
+                if (unflushedBytes() <= limit) break;
+                largest.flushIf(() -> unflushedBytes() > limit && largest.unflushedBytes() > 0);
+            }
             if (amendedBytes() > amendedLimit / 4 * 3) {
                 shards.stream()
                         .max(Comparator.comparingLong(ShardDocuments::amendedBytes))
@@ -67,6 +81,12 @@ final class PrimaryMemory {
     /** Every copy keeps amendments in its heap. Past the limit updates are indexed whole, until merges have made room. */
     boolean hasRoomToAmend() {
         return amendedBytes() < amendedLimit;
+    }
+
+    private long unflushedBytes() {
+        long total = 0;
+        for (ShardDocuments shard : shards) total += shard.unflushedBytes();
+        return total;
     }
 
     private long amendedBytes() {

@@ -108,7 +108,7 @@ final class PrimaryShard implements Primary {
 
     @Override
     public void replay(List<byte[]> records) throws IOException {
-        Replay.run(records, host.mappings(), documents, ledger, host.memory(), now());
+        Replay.run(records, host.mappings(), documents, ledger, host.memory(), host.budget(), now());
         maxSeqNo = ledger.maxSeqNo();
     }
 
@@ -156,7 +156,8 @@ final class PrimaryShard implements Primary {
         if (mapping == null) return new Turn.NeedsMapping(Map.of());
         Decider decider =
                 new Decider(mapping.schema(), mapping.version(), host.memory().hasRoomToAmend());
-        try (MemoryClaim memory = host.budget().open()) {
+        try (MemoryClaim claim = host.budget().open()) {
+            WriteMemory memory = new WriteMemory(claim, host.memory().trustedCharacters(documents));
             Batch batch = new Batch(
                     request.operations(),
                     forbidden == null ? failed : allFailed(request, forbidden),
@@ -165,7 +166,10 @@ final class PrimaryShard implements Primary {
                     ledger,
                     memory,
                     host.memory().threadsFor(documents));
-            return prepareAndApply(batch, request.stamp(), inDoubt, mapping.id());
+            Turn turn = prepareAndApply(batch, request.stamp(), inDoubt, mapping.id());
+            // Lucene's buffer stays claimed until the node is within its limit again.
+            if (memory.isHeavy()) relieveMemory();
+            return turn;
         }
     }
 

@@ -1,15 +1,18 @@
 package io.sluice.write.primary;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.error.SluiceException;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.write.Document;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +33,7 @@ final class Replay {
         final Logged write;
         final Mappings.Versioned mapping;
 
-        /** Release 0.1.0 acknowledged it, under a mapping that may be gone. */
+        /** The mapping that it was acknowledged under is gone, so this is the newest. */
         final boolean lenient;
 
         IndexedBy indexedBy = IndexedBy.UNKNOWN;
@@ -50,6 +53,7 @@ final class Replay {
             ShardDocuments documents,
             Ledger ledger,
             PrimaryMemory memory,
+            MemoryBudget budget,
             long nowMillis)
             throws IOException {
         long inBase = ledger.lastRecord();
@@ -58,23 +62,37 @@ final class Replay {
         for (byte[] bytes : records) {
             LogRecord record = LogRecord.parse(bytes);
             if (record.number() <= inBase) continue;
-            Mappings.Versioned mapping = record.namesItsDefinition()
-                    ? mappings.exactly(record.definition())
-                    : mappings.require(record.mappingVersion());
+            Mappings.Versioned named = namedBy(record, mappings);
+            Mappings.Versioned mapping = named != null ? named : mappings.require(record.mappingVersion());
             ledger.record(record, nowMillis);
             ledger.usedMapping(mapping.version());
-            for (Logged write : record.written()) steps.add(new Step(write, mapping, !record.namesItsDefinition()));
+            for (Logged write : record.written()) steps.add(new Step(write, mapping, named == null));
             // Release 0.1.0 could put 64 MB in one slot, which is too much to take up at once.
             stepBytes += bytes.length;
             if (stepBytes < BYTES_AT_ONCE) continue;
-            apply(steps, documents, memory);
+            apply(steps, documents, memory, budget);
             steps.clear();
             stepBytes = 0;
         }
-        apply(steps, documents, memory);
+        apply(steps, documents, memory, budget);
     }
 
-    private static void apply(List<Step> steps, ShardDocuments documents, PrimaryMemory memory) throws IOException {
+    /**
+     * Null if the record is of release 0.1.0, which named no definition, or if an earlier release stored its definition with other
+     * text than it had accepted, so that it does not compile. The writes then come back once the settings are mended.
+     */
+    private static Mappings.@Nullable Versioned namedBy(LogRecord record, Mappings mappings) throws IOException {
+        try {
+            return record.namesItsDefinition() ? mappings.exactly(record.definition()) : null;
+        } catch (SluiceException e) {
+            if (e.status() != 400) throw e;
+            LOG.warn("a log record's definition cannot be used, so the newest takes its place: {}", e.reason());
+            return null;
+        }
+    }
+
+    private static void apply(List<Step> steps, ShardDocuments documents, PrimaryMemory memory, MemoryBudget budget)
+            throws IOException {
         List<Step> whole =
                 steps.stream().filter(step -> step.write.edits() == null).toList();
         long bytes = whole.stream()
@@ -89,10 +107,14 @@ final class Replay {
                         step.write.document().id().hashCode(), threads == 1 ? 1 : threads * GROUPS_FOR_A_THREAD)))
                 .values());
         documents.indexSideBySide(groups.size(), threads, group -> {
+            ReplayRoom.Lane lane = memory.replayRoom().new Lane(documents, budget);
             for (Step step : groups.get(group)) {
-                if (step.lenient) indexLeniently(step, documents);
-                else index(step, documents);
+                lane.index(step.write.document().sourceBytes(), () -> {
+                    if (step.lenient) indexLeniently(step, documents);
+                    else index(step, documents);
+                });
             }
+            lane.relieve();
         });
         for (Step step : steps) {
             Document document = step.write.document();

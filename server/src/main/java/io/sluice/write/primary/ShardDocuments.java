@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
@@ -153,8 +154,18 @@ final class ShardDocuments {
     }
 
     private void applied(Revision revision) {
-        writerBytes = writer.ramBytesUsed();
+        measureBuffers();
         lastSeqNo = revision.seqNo();
+    }
+
+    /** Has {@link #unflushedBytes} count what was {@link #index indexed} and is not remembered yet. */
+    void measureBuffers() {
+        writerBytes = writer.ramBytesUsed();
+    }
+
+    /** Flushes, unless another thread's flush has meanwhile made that needless. */
+    synchronized void flushIf(BooleanSupplier stillNeeded) throws IOException {
+        if (stillNeeded.getAsBoolean()) flush();
     }
 
     void flush() throws IOException {

@@ -3,54 +3,118 @@ package io.sluice.write.primary;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Estimates what a write takes while its documents are parsed, merged, indexed and logged. */
+/**
+ * Claims what one batch takes while its documents are parsed, merged, indexed and logged. A write pays for its sources first, and
+ * then for what the mapping makes of them, as that is made. Thread-safe.
+ */
 final class WriteMemory {
-    /** What Lucene buffers for smaller documents is counted after each batch, by {@link PrimaryMemory}. */
-    private static final int LARGE_BYTES = 256 << 10;
-
-    /** What Lucene buffers for a word that it has not met yet. */
-    private static final int BYTES_FOR_A_WORD = 60;
-
-    /** Millions of words cannot all be different and shorter than this, with their spaces. */
-    private static final int LEAST_WORD_BYTES = 6;
-
     /** On its way to a turn an operation is copied this often, if it came in at this node: as a body, a call and a request. */
     private static final int COPIES_ON_THE_WAY = 6;
+    /** A batch that makes this much more of its sources than is usual is heavy. */
+    private static final int LIGHT_BYTES = 16 << 20;
 
-    private WriteMemory() {}
+    private final MemoryClaim memory;
+    private final Meter.Shared shared;
+    private final AtomicLong steps = new AtomicLong();
+    private final AtomicLong unusualBytes = new AtomicLong();
 
-    /** The error for a write whose {@code bytes} found no room. It is final if they would not fit an idle node either. */
-    static SluiceException refusal(Operation operation, long bytes, MemoryClaim memory) {
-        return memory.refusalOf(bytes + COPIES_ON_THE_WAY * operation.costBytes());
+    WriteMemory(MemoryClaim memory, long trustedCharacters) {
+        this.memory = memory;
+        this.shared = new Meter.Shared(trustedCharacters);
     }
 
-    /** {@code old} is the source that it replaces, if that was read. */
-    static long of(Operation operation, byte @Nullable [] old) {
-        return switch (operation.action()) {
-            case Operation.Index index -> toIndex(index.source()) + (old == null ? 0 : old.length);
-            case Operation.Update update -> toIndex(update.changes()) + toIndex(old == null ? update.upsert() : old);
-            case Operation.Delete _, Operation.Get _ -> 0;
-        };
-    }
-
-    private static long toIndex(byte @Nullable [] source) {
-        if (source == null) return 0;
-        long parsed = source.length + JsonSize.of(source).treeBytes(2L * DocumentParser.MAX_VALUES);
-        return source.length < LARGE_BYTES
-                ? parsed
-                : parsed + BYTES_FOR_A_WORD * Math.min(words(source), source.length / LEAST_WORD_BYTES);
-    }
-
-    /** Spaces, and the characters of scripts that need none. */
-    private static long words(byte[] text) {
-        long words = 0;
-        for (byte next : text) {
-            if (next == ' ' || Byte.toUnsignedInt(next) >= 0xE3) words++;
+    /**
+     * Decides a write if there is room for it.
+     *
+     * @param old the source that it replaces, if that was read
+     */
+    Decision decide(Operation operation, byte @Nullable [] old, Supplier<Decision> decider) {
+        if (steps.get() > Meter.DOCUMENT_STEPS) {
+            return failed(SluiceException.rejected("analyzing this request's documents has taken the shard too long."
+                    + " This item was not applied; send it again"));
         }
-        return words;
+        Bill bill = new Bill(operation, old);
+        Meter meter = Meter.forNewDocument(shared, bill::cover);
+        try {
+            bill.cover(0);
+            Decision decision = meter.run(decider::get);
+            if (decision instanceof Decision.Answer(Outcome.Failed _)) return bill.cancel(decision);
+            bill.cover(meter.bytes());
+            meter.shareTerms();
+            unusualBytes.addAndGet(Math.max(0, meter.bytes() - bill.usualBytes));
+            return decision;
+        } catch (SluiceException noRoom) {
+            return bill.cancel(failed(noRoom));
+        } finally {
+            steps.addAndGet(meter.steps());
+        }
+    }
+
+    /** Whether it takes much of Lucene's buffer. Each thread that indexed a part of it would buffer the common terms again. */
+    boolean isHeavy() {
+        return unusualBytes.get() > LIGHT_BYTES;
+    }
+
+    private static Decision failed(SluiceException cause) {
+        return new Decision.Answer(new Outcome.Failed(cause));
+    }
+
+    /** One write's part of the claim. */
+    private final class Bill {
+        private final Operation operation;
+        private final long sourceBytes;
+        /** What an ordinary mapping makes of the sources. */
+        private final long usualBytes;
+
+        private long claimed;
+
+        Bill(Operation operation, byte @Nullable [] old) {
+            this.operation = operation;
+            switch (operation.action()) {
+                case Operation.Index index -> {
+                    sourceBytes = (long) index.source().length + lengthOf(old);
+                    usualBytes = parsedBytes(index.source());
+                }
+                case Operation.Update update -> {
+                    byte[] base = old == null ? update.upsert() : old;
+                    sourceBytes = (long) update.changes().length + lengthOf(base);
+                    usualBytes = parsedBytes(update.changes()) + parsedBytes(base);
+                }
+                case Operation.Delete _, Operation.Get _ -> {
+                    sourceBytes = 0;
+                    usualBytes = 0;
+                }
+            }
+        }
+
+        /** Its refusal is final if the write would hardly fit an idle node either. */
+        void cover(long made) {
+            long needed = sourceBytes + Math.max(usualBytes, made);
+            if (needed <= claimed) return;
+            if (!memory.tryAdd(needed - claimed))
+                throw memory.refusalOf(needed + needed / 8 + COPIES_ON_THE_WAY * operation.costBytes());
+            claimed = needed;
+        }
+
+        Decision cancel(Decision failure) {
+            memory.release(claimed);
+            return failure;
+        }
+    }
+
+    private static int lengthOf(byte @Nullable [] source) {
+        return source == null ? 0 : source.length;
+    }
+
+    private static long parsedBytes(byte @Nullable [] source) {
+        return source == null ? 0 : JsonSize.of(source).treeBytes(2L * DocumentParser.MAX_VALUES);
     }
 }

@@ -1,0 +1,175 @@
+package io.sluice.mapping.analysis;
+
+import io.sluice.error.SluiceException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts what analysis really makes for one document, query or text, since a chain of filters can make any amount of a few words.
+ * Work is counted in <em>steps</em>: one for each token that a tokenizer or filter yields, and one more for each 16 of its
+ * characters. For one thread.
+ */
+public final class Meter {
+    /** A few seconds of work. */
+    public static final long DOCUMENT_STEPS = 200_000_000;
+
+    private static final long READ_STEPS = 100_000_000;
+    private static final long READ_BYTES = 64 << 20;
+    private static final int READ_STEPS_PER_CHARACTER = 2_000;
+    /** What the shortest text counts as, since one word can have many synonyms. */
+    private static final int LEAST_CHARACTERS = 50;
+
+    /** A query builder keeps every token with all its attributes. */
+    static final int BYTES_FOR_A_KEPT_TOKEN = 256;
+    /** What Lucene buffers for a term that it has not met yet, beside the term itself. */
+    private static final int BYTES_FOR_A_NEW_TERM = 64;
+
+    private static final int BYTES_FOR_A_POSITION = 2;
+    /** One term in so many, chosen by its hash, stands for the others when distinct terms are counted. */
+    private static final int TERMS_FOR_A_SAMPLE = 32;
+
+    private static final int REPORT_EVERY_BYTES = 256 << 10;
+    private static final ScopedValue<Meter> CURRENT = ScopedValue.newInstance();
+
+    private final Use use;
+    private final Shared shared;
+    private final LongConsumer growth;
+    private final Set<Integer> sample = new HashSet<>();
+    private long characters = LEAST_CHARACTERS;
+    private long steps;
+    private long bytes;
+    private long reportedBytes;
+
+    private enum Use {
+        TEXT,
+        QUERY,
+        NEW_DOCUMENT,
+        ACCEPTED_DOCUMENT
+    }
+
+    /** What documents that go into one buffer of Lucene's have in common. Thread-safe. */
+    public static final class Shared {
+        /** A longer text is always measured. */
+        private static final int LONGEST_TRUSTED = 64 << 10;
+
+        private final Set<Integer> sample = ConcurrentHashMap.newKeySet();
+        private final AtomicLong trustedCharacters;
+
+        /** So much plain text is indexed without being measured first, which would take as long again. */
+        public Shared(long trustedCharacters) {
+            this.trustedCharacters = new AtomicLong(trustedCharacters);
+        }
+    }
+
+    private Meter(Use use, Shared shared, LongConsumer growth) {
+        this.use = use;
+        this.shared = shared;
+        this.growth = growth;
+    }
+
+    /** For texts whose tokens are looked at one by one. A text that is analyzed outside of {@link #run} has one to itself. */
+    public static Meter forTexts() {
+        return new Meter(Use.TEXT, new Shared(0), Meter::requireFitForRead);
+    }
+
+    public static Meter forQuery() {
+        return new Meter(Use.QUERY, new Shared(0), Meter::requireFitForRead);
+    }
+
+    /** The consumer is told the document's {@link #bytes} as they grow, and throws to refuse it. */
+    public static Meter forNewDocument(Shared shared, LongConsumer growth) {
+        return new Meter(Use.NEW_DOCUMENT, shared, growth);
+    }
+
+    /** As {@link #forNewDocument}, but with no limit on steps, since what was acknowledged must be indexed. */
+    public static Meter forAcceptedDocument(Shared shared, LongConsumer growth) {
+        return new Meter(Use.ACCEPTED_DOCUMENT, shared, growth);
+    }
+
+    /** The one that this thread is running under, or else a new one for texts. */
+    public static Meter current() {
+        return CURRENT.isBound() ? CURRENT.get() : forTexts();
+    }
+
+    public static boolean isRunning() {
+        return CURRENT.isBound();
+    }
+
+    /** Counts all the analysis that the work does. */
+    public <T extends @Nullable Object, E extends Exception> T run(ScopedValue.CallableOp<T, E> work) throws E {
+        return ScopedValue.where(CURRENT, this).call(work);
+    }
+
+    public long steps() {
+        return steps;
+    }
+
+    /** The heap that the work has taken, and that Lucene will take for its terms. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** Whether a text that makes at most a term of each character may go unmeasured. */
+    public boolean trusts(int length) {
+        return length <= Shared.LONGEST_TRUSTED && shared.trustedCharacters.addAndGet(-length) >= 0;
+    }
+
+    /** Counts a term that will be indexed. */
+    public void addTerm(String field, BytesRef term) {
+        addSteps(1);
+        int hash = StringHelper.murmurhash3_x86_32(term, field.hashCode());
+        boolean isNew = hash % TERMS_FOR_A_SAMPLE == 0 && !shared.sample.contains(hash) && sample.add(hash);
+        addBytes(BYTES_FOR_A_POSITION + (isNew ? (long) TERMS_FOR_A_SAMPLE * (BYTES_FOR_A_NEW_TERM + term.length) : 0));
+    }
+
+    /** Call it once the document's bytes are paid for. Those that share its buffer then get its terms for nothing. */
+    public void shareTerms() {
+        shared.sample.addAll(sample);
+    }
+
+    public void addBytes(long more) {
+        bytes += more;
+        if (bytes - reportedBytes < REPORT_EVERY_BYTES) return;
+        reportedBytes = bytes;
+        growth.accept(bytes);
+    }
+
+    void addCharacters(int read) {
+        characters += read;
+    }
+
+    /** For a token that comes out of a whole chain. */
+    void addResult(int length) {
+        if (use == Use.QUERY) addBytes(BYTES_FOR_A_KEPT_TOKEN + 2L * length);
+    }
+
+    void addSteps(int more) {
+        steps += more;
+        long allowed = switch (use) {
+            case TEXT, QUERY -> Math.min(READ_STEPS, characters * READ_STEPS_PER_CHARACTER);
+            case NEW_DOCUMENT -> DOCUMENT_STEPS;
+            case ACCEPTED_DOCUMENT -> Long.MAX_VALUE;
+        };
+        if (steps > allowed) throw refusal("takes more than " + allowed + " steps");
+    }
+
+    /** For a filter that has made a token far longer than any word of the text. */
+    void onOvergrownToken(int length) {
+        if (use != Use.ACCEPTED_DOCUMENT) throw refusal("makes a token of " + length + " characters");
+    }
+
+    private static void requireFitForRead(long bytes) {
+        if (bytes > READ_BYTES) throw refusal("takes more than " + (READ_BYTES >> 20) + " MB");
+    }
+
+    private static SluiceException refusal(String complaint) {
+        return SluiceException.illegalArgument(
+                "analyzing this text " + complaint + ". Shorten it, or use fewer filters that multiply tokens");
+    }
+}

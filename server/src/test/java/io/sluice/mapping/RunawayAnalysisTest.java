@@ -1,0 +1,82 @@
+package io.sluice.mapping;
+
+import static io.sluice.compare.Dice.json;
+import static io.sluice.mapping.SchemaTest.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.mapping.analysis.Meter;
+import io.sluice.query.QueryCompiler;
+import io.sluice.write.Operations;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RunawayAnalysisTest {
+    private static final String SHINGLES =
+            "{'type': 'shingle', 'min_shingle_size': 20, 'max_shingle_size': 20, 'output_unigrams': false}";
+    private static final String DROP_ALL = "{'type': 'length', 'min': 1000000}";
+    private static final String WORDS = "lamp ".repeat(200);
+
+    @Test
+    void tokensThatKeepGrowingAreRefusedInEveryUse() {
+        String filters = times(4, SHINGLES) + "," + DROP_ALL;
+        assertRefused(() -> analyze(filters, WORDS), "illegal_argument", "makes a token of");
+        assertRefused(() -> match(filters, WORDS), "illegal_argument", "makes a token of");
+        assertRefused(() -> parse(filters, WORDS), "illegal_argument", "makes a token of");
+    }
+
+    @Test
+    void tokensAreCountedThoughNoneComesOut() {
+        String filters = times(19, "'keyword_repeat'") + "," + DROP_ALL;
+        assertRefused(() -> analyze(filters, "a b"), "illegal_argument", "steps");
+        assertRefused(() -> match(filters, "a b"), "illegal_argument", "steps");
+    }
+
+    @Test
+    void aQueryCannotKeepMoreTokensThanFitInMemory() {
+        assertRefused(() -> match(times(5, "'keyword_repeat'"), "a ".repeat(15_000)), "illegal_argument", "64 MB");
+    }
+
+    @Test
+    void aFilterCannotHoldMoreTokensThanFitInMemory() {
+        String filters = "{'type': 'ngram'}," + times(3, "'keyword_repeat'") + ",'remove_duplicates'," + DROP_ALL;
+        assertRefused(
+                () -> AnalyzeRequest.answer(
+                        null,
+                        json("{'tokenizer': 'keyword', 'filter': [%s], 'text': '%s'}"
+                                .formatted(filters, "a".repeat(50_000)))),
+                "illegal_argument",
+                "64 MB");
+    }
+
+    @Test
+    void aDocumentThatWasAcceptedIsNeverRefused() {
+        String filters = times(4, SHINGLES) + "," + DROP_ALL;
+        assertThat(Meter.forAcceptedDocument(new Meter.Shared(0), _ -> {}).run(() -> parse(filters, WORDS)))
+                .isInstanceOf(ParsedDocument.Fields.class);
+    }
+
+    private static String times(int count, String filter) {
+        return String.join(",", Collections.nCopies(count, filter));
+    }
+
+    private static void analyze(String filters, String text) {
+        AnalyzeRequest.answer(
+                null, json("{'tokenizer': 'standard', 'filter': [%s], 'text': '%s'}".formatted(filters, text)));
+    }
+
+    private static void match(String filters, String text) {
+        QueryCompiler.compile(schema(filters), json("{'match': {'t': '" + text + "'}}"), 0);
+    }
+
+    private static ParsedDocument parse(String filters, String text) {
+        return DocumentParser.parse(schema(filters), "1", Operations.json("{'t': '" + text + "'}"));
+    }
+
+    private static Schema schema(String filters) {
+        return Schema.of(
+                json("{'analysis': {'analyzer': {'a': {'tokenizer': 'standard', 'filter': [" + filters + "]}}}}"),
+                json("{'properties': {'t': {'type': 'text', 'analyzer': 'a'}}}"));
+    }
+}

@@ -1,0 +1,118 @@
+package io.sluice.write.primary;
+
+import static io.sluice.write.Operations.index;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.index.folder.SegmentFiles;
+import io.sluice.json.Json;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.write.Operation;
+import io.sluice.write.Operations;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A write pays for what its mapping makes of it. The budget is 256 MB. */
+class WriteMemoryTest {
+    private static final String SETTINGS = """
+            {"max_ngram_diff": 7, "analysis": {"analyzer": {"parts": {
+                "char_filter": {"type": "pattern_replace", "pattern": "%s"},
+                "tokenizer": {"type": "ngram", "min_gram": 3, "max_gram": 10}}}}}""";
+
+    private final Random random = new Random(1);
+    private ShardRig rig;
+
+    @BeforeEach
+    void open(@TempDir Path folder) throws IOException {
+        rig = new ShardRig(folder, "{}", 32 << 20);
+        rig.catalog.replaceSettings(SETTINGS.formatted("-"));
+        String subfields = IntStream.range(0, 900)
+                .mapToObj(n -> "\"k" + n + "\": {\"type\": \"keyword\"}")
+                .collect(Collectors.joining(","));
+        rig.catalog.replaceMappings("""
+                {"properties": {"t": {"type": "text", "analyzer": "parts"}, "k": {"type": "keyword", "fields": {%s}}}}""".formatted(subfields));
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        rig.close();
+    }
+
+    @Test
+    void aTextWhoseTermsCouldNeverFitFailsAloneAndAddsNoField() {
+        assertThat(rig.write(index("a", "{'t':'" + noise(800_000) + "','more':1}"), index("b", "{'t':'lamp'}")))
+                .containsExactly("failed 413", "CREATED v1 s0 t1");
+        assertThat(rig.catalog.index().mappings().path("properties").has("more"))
+                .isFalse();
+        assertThat(rig.budget.usedBytes()).isZero();
+    }
+
+    @Test
+    void aTextAsLongWhoseTermsRepeatIsTaken() {
+        assertThat(rig.write(index("a", "{'t':'" + noise(8_000).repeat(100) + "'}")))
+                .containsExactly("CREATED v1 s0 t1");
+    }
+
+    @Test
+    void copiesOfAKeywordAreCounted() {
+        String values = ("'" + noise(30_000) + "',").repeat(4);
+        assertThat(rig.write(index("a", "{'k':[" + values + "'x']}"))).containsExactly("failed 413");
+    }
+
+    @Test
+    void smallDocumentsAreCountedTogetherButTheirCommonTermsOnlyOnce() {
+        String common = noise(2_000);
+        try (MemoryClaim others = rig.budget.open()) {
+            others.add(210 << 20);
+            assertThat(rig.write(texts(40, () -> common))).allMatch(outcome -> outcome.startsWith("CREATED"));
+            List<String> outcomes = rig.write(texts(40, () -> noise(2_000)));
+            assertThat(outcomes.getFirst()).startsWith("UPDATED");
+            assertThat(outcomes.getLast()).isEqualTo("failed 429");
+        }
+    }
+
+    @Test
+    void aReplayFlushesEachLargeDocumentBeforeItTakesTheNext() throws IOException {
+        rig.write(texts(3, () -> noise(30_000)));
+        rig.failOver();
+        assertThat(rig.publish().files())
+                .filteredOn(file -> file.name().endsWith(SegmentFiles.DATA))
+                .hasSize(3);
+    }
+
+    @Test
+    void aLogWhoseDefinitionWasStoredSpoiledIsReplayedOnceTheSettingsAreMended() throws IOException {
+        rig.write(index("a", "{'t':'lamp'}"));
+        IndexMetadata index = rig.catalog.index();
+        ObjectNode spoiled = (ObjectNode) Json.parse(Operations.json(SETTINGS.formatted("?[?-?]")));
+        var _ = rig.catalog.update(old -> old.with(new IndexMetadata(
+                "items", "u1", 0, 1, 0, 1000, spoiled, index.mappings(), index.mappingVersion(), index.aliases())));
+        var _ = rig.catalog.update(old -> old);
+        rig.catalog.replaceSettings(SETTINGS.formatted("x"));
+        rig.failOver();
+        assertThat(rig.get("a")).isEqualTo("v1 s0 t1 {'t':'lamp'}");
+    }
+
+    private Operation[] texts(int count, Supplier<String> text) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> index("d" + n, "{'t':'" + text.get() + "'}"))
+                .toArray(Operation[]::new);
+    }
+
+    private String noise(int length) {
+        byte[] bytes = new byte[length / 2];
+        random.nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+}
