@@ -105,9 +105,13 @@ final class PhrasePrefixQuery extends Query {
         if (words.length == 1)
             return Queries.any(
                     Arrays.stream(words[0]).<Query>map(PrefixQuery::new).toList());
-        var near = new SpanNearQuery.Builder(words[0][0].field(), true).setSlop(phrase.getSlop());
+        // A sloppy phrase may close the gaps of its stop words, and have its words in another order.
+        boolean exact = phrase.getSlop() == 0;
+        int gaps = positions[words.length - 1] - positions[0] - (words.length - 1);
+        var near = new SpanNearQuery.Builder(words[0][0].field(), exact)
+                .setSlop(exact ? 0 : Math.clamp((long) phrase.getSlop() + gaps, 0, Integer.MAX_VALUE));
         for (int i = 0; i < words.length; i++) {
-            if (i > 0 && positions[i] - positions[i - 1] > 1) near.addGap(positions[i] - positions[i - 1] - 1);
+            if (exact && i > 0 && positions[i] - positions[i - 1] > 1) near.addGap(positions[i] - positions[i - 1] - 1);
             boolean last = i == words.length - 1;
             near.addClause(new SpanOrQuery(Arrays.stream(words[i])
                     .map(term ->

@@ -23,6 +23,10 @@ final class QueryString extends QueryParser {
 
     private final TextMatcher matcher;
     private final FieldWeights defaultFields;
+
+    /** As in OpenSearch, {@code >5} with no field before it is a range, unless {@code fields} says where to look. */
+    private final boolean comparesByDefault;
+
     private final MatchType type;
     private final float tieBreaker;
     private final Fuzziness fuzziness;
@@ -37,6 +41,8 @@ final class QueryString extends QueryParser {
         defaultFields = defaultField == null
                 ? FieldWeights.read(scope, "query_string", options)
                 : FieldWeights.of(scope, List.of(defaultField));
+        comparesByDefault = defaultField != null
+                || (defaultFields.everything() && options.list("fields").isEmpty());
         type = options.choice("type", MatchType.BEST_FIELDS);
         tieBreaker = Queries.factor(options, "tie_breaker", type.defaultTieBreaker());
         fuzziness = Fuzziness.read(options, "fuzzy_prefix_length", "fuzzy_max_expansions", "fuzzy_transpositions")
@@ -91,7 +97,9 @@ final class QueryString extends QueryParser {
     @Override
     protected @Nullable Query getFieldQuery(@Nullable String name, String text, boolean quoted) {
         if (quoted || "_exists_".equals(name)) return getFieldQuery(name, text, getPhraseSlop());
-        if (name != null && text.length() > 1 && (text.startsWith(">") || text.startsWith("<"))) {
+        if ((name != null || comparesByDefault)
+                && text.length() > 1
+                && (text.startsWith(">") || text.startsWith("<"))) {
             boolean inclusive = text.length() > 2 && text.charAt(1) == '=';
             String bound = text.substring(inclusive ? 2 : 1);
             return text.startsWith(">")
@@ -140,7 +148,7 @@ final class QueryString extends QueryParser {
     }
 
     @Override
-    protected Query getPrefixQuery(@Nullable String name, String text) {
+    protected @Nullable Query getPrefixQuery(@Nullable String name, String text) {
         return matcher.prefix(fields(name), tieBreaker, text, analyzePrefixes);
     }
 

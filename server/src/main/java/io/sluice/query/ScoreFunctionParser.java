@@ -97,7 +97,7 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
         boolean date = field.type().equals("date");
         double origin = date && options.get("origin") == null
                 ? (double) scope.now()
-                : format.parse(options.require("origin"), scope::now);
+                : format.parse(format.asInDocuments(options.require("origin")), scope::now);
         double scale = distance(format, date, options.require("scale"));
         double offset = options.text("offset", "0").equals("0") ? 0 : distance(format, date, options.require("offset"));
         double decay = options.number("decay", 0.5);

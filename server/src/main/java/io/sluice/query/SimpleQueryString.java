@@ -3,7 +3,9 @@ package io.sluice.query;
 import io.sluice.json.JsonOptions;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +55,7 @@ final class SimpleQueryString extends SimpleQueryParser {
 
     @Override
     protected Query newPrefixQuery(String text) {
-        return matcher.prefix(fields, 1, text, analyzePrefixes);
+        return Objects.requireNonNullElse(matcher.prefix(fields, 1, text, analyzePrefixes), MatchNoDocsQuery.INSTANCE);
     }
 
     private static int flags(JsonOptions options) {

@@ -84,8 +84,7 @@ record TextMatcher(
     /** For the query strings: null if the text has no terms in any field, so that it adds no clause. */
     @Nullable
     Query matchIfAnyTerms(MatchType type, FieldWeights fields, String text, int slop, float tieBreaker) {
-        List<Query> queries = match(type, fields, text, slop, tieBreaker, query -> query);
-        return queries.isEmpty() && !fields.boosts().isEmpty() ? null : Queries.best(queries, tieBreaker);
+        return bestIfAny(match(type, fields, text, slop, tieBreaker, query -> query), fields, tieBreaker);
     }
 
     /** The best of a query that is not analyzed, such as a prefix, over the fields. */
@@ -95,13 +94,22 @@ record TextMatcher(
         return Queries.best(queries, tieBreaker);
     }
 
-    /** If analyzed, the text may become several words, of which the last is the prefix. */
+    /** If analyzed, the text may become several words, of which the last is the prefix, or none in any field, which gives null. */
+    @Nullable
     Query prefix(FieldWeights fields, float tieBreaker, String text, boolean analyzed) {
-        return each(fields, tieBreaker, field -> {
-            if (!analyzed || !field.type().equals("text")) return Patterns.prefix(field, normalize(field, text));
-            var builder = new FieldQueryBuilder(this, field, analyzer(field, false), Map.of(field, 1f), 0);
-            return Objects.requireNonNullElse(builder.buildWildcard(text), MatchNoDocsQuery.INSTANCE);
+        List<Query> queries = new ArrayList<>();
+        fields.boosts().forEach((field, boost) -> {
+            Query query = leniently(() -> analyzed && field.type().equals("text")
+                    ? new FieldQueryBuilder(this, field, analyzer(field, false), Map.of(field, 1f), 0)
+                            .buildWildcard(text)
+                    : Patterns.prefix(field, normalize(field, text)));
+            if (query != null) queries.add(Queries.boost(leaf(() -> query), boost));
         });
+        return bestIfAny(queries, fields, tieBreaker);
+    }
+
+    private static @Nullable Query bestIfAny(List<Query> queries, FieldWeights fields, float tieBreaker) {
+        return queries.isEmpty() && !fields.boosts().isEmpty() ? null : Queries.best(queries, tieBreaker);
     }
 
     /** Part of a word with its case and accents changed as the field's analyzer would. */

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.ExactTree;
+import io.sluice.json.Json;
 import io.sluice.json.JsonSize;
 import io.sluice.memory.MemoryClaim;
-import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -77,6 +80,15 @@ record Presentation(boolean pretty, boolean errorTrace, List<String> filterPath)
 
     private RestResponse write(int status, JsonNode tree) {
         if (!pretty) return RestResponse.json(status, tree);
-        return RestResponse.json(status, (tree.toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8));
+        // Straight to bytes, where half of a surrogate pair is escaped. Encoding a string would turn it into a question
+        // mark.
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            Json.AROUND_DOCUMENTS.writerWithDefaultPrettyPrinter().writeValue(text, tree);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        text.write('\n');
+        return RestResponse.json(status, text.toByteArray());
     }
 }

@@ -88,11 +88,18 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
             List<RawJson> elements = new ArrayList<>();
             for (RawJson element : value.elements()) {
                 RawJson rest = kept(element, prefix, included);
-                if (rest != null) elements.add(rest);
+                if (rest != null && !isEmpty(rest)) elements.add(rest);
             }
             return included || !elements.isEmpty() ? RawJson.array(elements) : null;
         }
         return included ? value : null;
+    }
+
+    /** As in OpenSearch, an array that is filtered keeps no empty object or array. */
+    private static boolean isEmpty(RawJson value) {
+        return value.isObject()
+                ? value.members().isEmpty()
+                : value.isArray() && value.elements().isEmpty();
     }
 
     /** A name may itself hold dots, so a pattern can match the path at any of them. */

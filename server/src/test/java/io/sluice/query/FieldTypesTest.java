@@ -19,12 +19,13 @@ class FieldTypesTest {
     private static final MemoryIndex INDEX = new MemoryIndex(
             Schema.of(Json.object(), json("""
                 {'properties': {'at': {'type': 'geo_point', 'ignore_malformed': true}, 'half': {'type': 'half_float'},
-                  'kept': {'type': 'binary', 'store': true}, 'lost': {'type': 'binary'}, 'name': {'type': 'text'}}}""")),
+                  'kept': {'type': 'binary', 'store': true}, 'lost': {'type': 'binary'}, 'name': {'type': 'text'},
+                  'host': {'type': 'ip', 'index': false}, 'near': {'type': 'geo_point', 'index': false}}}""")),
             Stream.of(
                             "{'at': [2.35, 48.85], 'half': 0.1, 'kept': 'YQ==', 'lost': 'YQ=='}",
                             "{'at': {'lat': 48.86, 'lon': '2.36'}, 'half': 2049, 'name': 'x'}",
                             "{'at': ['u09tvw0', [179.5, 0], null]}",
-                            "{'at': 'POINT (-0.12 51.5)'}",
+                            "{'at': 'POINT (-0.12 51.5)', 'host': '10.0.0.1', 'near': '1,1'}",
                             "{'at': [{'type': 'Point', 'coordinates': [-179.5, 1]}, '40.7, -74']}",
                             "{'at': [{'lat': 91, 'lon': 0}, 'here!', [1]], 'name': 'y'}")
                     .map(FieldTypesTest::json)
@@ -46,6 +47,8 @@ class FieldTypesTest {
             {'exists': {'field': 'at'}}                                                         | d0 d1 d2 d3 d4
             {'exists': {'field': 'kept'}}                                                       | d0
             {'exists': {'field': 'lost'}}                                                       | ``
+            {'term': {'host': '10.0.0.0/8'}}                                                    | d3
+            {'geo_distance': {'distance': '1km', 'near': '1,1'}}                                | d3
             {'term': {'half': 0.09998}}                                                         | d0
             {'range': {'half': {'lte': 2048, 'gt': 0.1}}}                                       | d1
             {'multi_match': {'query': 'y', 'fields': ['a*', 'kep*', 'name']}}                   | d5

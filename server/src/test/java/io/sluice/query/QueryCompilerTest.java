@@ -73,6 +73,12 @@ class QueryCompilerTest {
             {'match_bool_prefix': {'body': {'query': 'boot', 'analyzer': 'wide', 'fuzziness': 2}}} ;
             {'query_string': {'query': 'red', 'default_field': 'body', 'fields': [], 'max_determinized_states': 10000, 'enable_position_increments': true, 'escape': false}} ; d1
             {'function_score': {'linear': {'stock': {'origin': 9, 'scale': 1}, 'multi_value_mode': 'MIN'}, 'min_score': 1}} ; d1
+            {'query_string': {'query': 'red the*', 'fields': ['title', 'body'], 'analyzer': 'english', 'analyze_wildcard': true, 'default_operator': 'and'}} ; d0 d1 d2
+            {'query_string': {'query': 'the*', 'fields': ['title'], 'analyzer': 'english', 'analyze_wildcard': true}} ;
+            {'simple_query_string': {'query': 'red the*', 'fields': ['title'], 'analyzer': 'english', 'analyze_wildcard': true, 'default_operator': 'and'}} ;
+            {'query_string': {'query': '>2', 'default_field': 'stock'}}                     ; d1 d2
+            {'query_string': {'query': '>=soft'}}                                           ; d0 d2
+            {'query_string': {'query': '>boot', 'fields': ['title']}}                       ; d2
             {'query_string': {'query': 'RED AND stock:>2 -brand:n*'}}                       ; d2
             """)
     void matches(String query, String ids) throws IOException {
@@ -130,6 +136,17 @@ class QueryCompilerTest {
                 .hasMessageContaining(reason)
                 .extracting("type")
                 .isEqualTo(type);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"epoch_second, 1790000000, 1790086400", "yyyyMMdd, 20260301, 20260302"})
+    void aNumberForADecaysOriginIsReadInTheFieldsFormat(String format, long day, long dayAfter) throws IOException {
+        var index = new MemoryIndex(
+                Schema.of(json("{}"), json("{'properties': {'at': {'type': 'date', 'format': '" + format + "'}}}")),
+                List.of(json("{'at': " + day + "}"), json("{'at': " + dayAfter + "}")));
+        assertThat(index.search(json("{'function_score': {'gauss': {'at': {'origin': " + day + ", 'scale': '1d'}}}}")))
+                .containsEntry("d0", 1f)
+                .containsEntry("d1", 0.5f);
     }
 
     @Test

@@ -65,6 +65,9 @@ class AnswerShapeTest {
             {'min':{'field':'listed','format':'yyyy-MM'}} | {'min#a':{'value':1.7672256E12,'value_as_string':'2026-01'}}
             {'terms':{'field':'_index'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'items','doc_count':4}]}}
             {'terms':{'field':'brand'},'aggs':{'m':{'min':{'field':'absent'}}}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'acme','doc_count':2,'min#m':{'value':null}},{'key':'bolt','doc_count':1,'min#m':{'value':null}}]}}
+            {'min':{'field':'listed','format':'epoch_second','missing':1700000000}} | {'min#a':{'value':1.7E12,'value_as_string':'1700000000'}}
+            {'min':{'field':'listed','format':'yyyy-MM','missing':0}} | {'min#a':{'value':0.0,'value_as_string':'1970-01'}}
+            {'terms':{'field':'listed','format':'yyyyMMdd','include':[20260301]}} | {'lterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':1772323200000,'key_as_string':'20260301','doc_count':1}]}}
             {'avg':{'field':'absent'}} | {'avg#a':{'value':null}}
             {'range':{'field':'weight','missing':0.1,'ranges':[{'from':0.1}]}} | {'range#a':{'buckets':[{'key':'0.1-*','from':0.1,'doc_count':4}]}}
             {'range':{'field':'weight','ranges':[{'to':0.100000002},{'from':0.100000002}]}} | {'range#a':{'buckets':[{'key':'*-0.100000002','to':0.100000002,'doc_count':0},{'key':'0.100000002-*','from':0.100000002,'doc_count':1}]}}
@@ -103,6 +106,21 @@ class AnswerShapeTest {
         assertThat(answer.at("/hits/hits/0")).isEqualTo(json("""
                 {'_index':'items','_id':'0','_version':1,'_seq_no':0,'_primary_term':1,'_score':null,'_source':{'title':'red shoe'},
                  'fields':{'sold':[true],'listed':['2026'],'brand':['acme'],'sizes':[1,2,9]},'sort':[2,1767225600000,0.1]}"""));
+    }
+
+    @Test
+    void docValueFieldsOfTheUrlJoinThoseOfTheBody() {
+        assertThat(client.search("q=title:shoe&docvalue_fields=sold", "{'docvalue_fields':'brand'}")
+                        .at("/hits/hits/0/fields"))
+                .isEqualTo(json("{'brand':['acme'],'sold':[true]}"));
+    }
+
+    @Test
+    void theDigitsOfASortsMissingDateAreMilliseconds() {
+        assertThat(client.search("", "{'sort':{'listed':{'missing':'2020'}}}")
+                        .at("/hits/hits/0/sort/0")
+                        .asLong())
+                .isEqualTo(2020);
     }
 
     @Test

@@ -54,6 +54,7 @@ class HighlightTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'match_phrase':{'title':'red hat'}} | 'fragment_size':30 | {'title':['A <em>red</em> <em>hat</em> & a red shoe.']}
             {'match_phrase_prefix':{'title':'red wo'}} | 'fragment_size':30 | {'title':['Hats off to <em>red</em> <em>wool</em>.']}
+            {'match_phrase_prefix':{'title':{'query':'red for wo','slop':1,'analyzer':'english'}}} | 'fragment_size':30 | {'title':['Hats off to <em>red</em> <em>wool</em>.']}
             {'match_all':{}} | 'highlight_query':{'bool':{'should':[{'match_phrase':{'title':'wool blue'}},{'match_phrase':{'title':'hat red'}}]}} | {'title':['<em>hat</em>, <em>red</em>']}
             {'function_score':{'query':{'match':{'title':'blue'}}}} | 'pre_tags':['['],'post_tags':[']'] | {'title':['[blue]']}
             {'match':{'title':{'query':'shoo','fuzziness':1}}} | 'encoder':'html','fragment_size':0 | {'title':['A red hat &amp; a red <em>shoe</em>.']}

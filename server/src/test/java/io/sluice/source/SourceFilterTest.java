@@ -26,7 +26,8 @@ class SourceFilterTest {
             *.a     |         | {'o':{'a':1e3},'list':[{'a':1}]}
             x       |         | {'x.y':true}
             o       | o.*     | {'o':{}}
-            list    | *.b     | {'list':[{'a':1},{},4]}
+            list    | *.b     | {'list':[{'a':1},4]}
+            list    | *.a,*.b | {'list':[4]}
             empty,p |         | {'empty':{}}
             o.c     |         | {}
                     | *i*,é,o | {'x.y':true,'empty':{}}

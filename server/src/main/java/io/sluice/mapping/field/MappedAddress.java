@@ -15,7 +15,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An IPv4 or IPv6 address. Queries use points. Its doc values are its shortest text, so it aggregates as a keyword does,
+ * An IPv4 or IPv6 address. Queries use points, which it has even with {@code index: false}. Its doc values are its shortest text, so it aggregates as a keyword does,
  * but they are not in the addresses' order and nothing may sort by them.
  */
 public final class MappedAddress extends MappedField {
@@ -24,7 +24,6 @@ public final class MappedAddress extends MappedField {
 
     MappedAddress(FieldSpec spec) {
         super(spec);
-        spec.options().onlyDefault("index", "true");
         hasDocValues = spec.options().flag("doc_values", true);
         ignoresMalformed = spec.options().flag("ignore_malformed", spec.rules().ignoreMalformed());
     }

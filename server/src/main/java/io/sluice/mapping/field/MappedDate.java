@@ -86,6 +86,18 @@ final class MappedDate extends MappedNumber {
             }
 
             @Override
+            public JsonNode asInDocuments(JsonNode value) {
+                if (!value.isNumber()) return value;
+                return Values.read(MappedDate.this, () -> {
+                    String text = value.decimalValue().stripTrailingZeros().toPlainString();
+                    // A request's own format is often meant only for the answer.
+                    DateFormat reader =
+                            dates.format().tryParse(text, dates.zone(), false).isPresent() ? dates.format() : format;
+                    return LongNode.valueOf(reader.parse(text, dates.zone(), false));
+                });
+            }
+
+            @Override
             public String text(double value) {
                 return Values.read(MappedDate.this, () -> printer.print((long) value, dates.zone()));
             }

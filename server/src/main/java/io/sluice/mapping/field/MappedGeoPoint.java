@@ -21,7 +21,6 @@ public final class MappedGeoPoint extends MappedOpaque {
     MappedGeoPoint(FieldSpec spec) {
         super(spec, "can be searched only with a geo query");
         JsonOptions options = spec.options();
-        options.onlyDefault("index", "true");
         options.onlyDefault("store", "false");
         options.onlyDefault("ignore_z_value", "true");
         sortable = options.flag("doc_values", true);
@@ -56,11 +55,16 @@ public final class MappedGeoPoint extends MappedOpaque {
         if (sortable) out.add(new LatLonDocValuesField(sortField(), point.latitude(), point.longitude()));
     }
 
-    /** The places that a source has for it, as they were indexed. */
+    /** The places that a source has under the field's own name, as they were indexed. */
     public List<GeoPoint> inSource(JsonNode source) {
+        return inSource(source, name());
+    }
+
+    /** The same under any path that fills the field. */
+    public List<GeoPoint> inSource(JsonNode source, String path) {
         List<GeoPoint> places = new ArrayList<>();
         for (JsonNode value :
-                SourcePaths.follow(source, name()).flatMap(GeoPoint::values).toList()) {
+                SourcePaths.follow(source, path).flatMap(GeoPoint::values).toList()) {
             try {
                 String standIn = value.isNull() ? indexedText(value) : null;
                 places.add(standIn == null ? GeoPoint.parse(value) : GeoPoint.parse(standIn));

@@ -15,6 +15,11 @@ public interface ValueFormat {
     /** A bound or {@code missing} value of an aggregation, on the scale of {@link MappedField#decode}. */
     double parse(JsonNode value, LongSupplier nowMillis);
 
+    /** A value that stands for one of a document's, ready for the two methods above. They would take a date's number for milliseconds. */
+    default JsonNode asInDocuments(JsonNode value) {
+        return value;
+    }
+
     /** The text for {@code key_as_string} and its like, or null if the number says it all. */
     @Nullable
     String text(double value);

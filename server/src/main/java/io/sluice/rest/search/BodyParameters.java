@@ -38,9 +38,10 @@ final class BodyParameters {
         for (String name : SAME_NAME) {
             if (request.has(name)) body.put(name, request.required(name).isEmpty() ? "true" : request.required(name));
         }
-        for (String name : LISTS) {
-            if (request.has(name)) body.set(name, Json.MAPPER.valueToTree(request.list(name)));
-        }
+        if (request.has("stored_fields"))
+            body.set("stored_fields", Json.MAPPER.valueToTree(request.list("stored_fields")));
+        if (request.has("docvalue_fields"))
+            request.list("docvalue_fields").forEach(listIn(body, "docvalue_fields")::add);
         if (countAll && !body.hasNonNull("track_total_hits")) body.put("track_total_hits", true);
         addSort(request, body);
         addSourceFilter(request, body);
@@ -65,11 +66,17 @@ final class BodyParameters {
         return request.json();
     }
 
+    /** The body's own entries, as a list to add to. */
+    private static ArrayNode listIn(ObjectNode body, String name) {
+        JsonNode given = body.get(name);
+        if (given instanceof ArrayNode list) return list;
+        ArrayNode list = body.putArray(name);
+        return given == null || given.isNull() ? list : list.add(given);
+    }
+
     private static void addSort(RestRequest request, ObjectNode body) {
         if (!request.has("sort")) return;
-        JsonNode inBody = body.get("sort");
-        ArrayNode sort = inBody instanceof ArrayNode array ? array : body.putArray("sort");
-        if (inBody != null && !inBody.isArray()) sort.add(inBody);
+        ArrayNode sort = listIn(body, "sort");
         for (String key : request.list("sort")) {
             int colon = key.lastIndexOf(':');
             if (colon < 0) sort.add(key);

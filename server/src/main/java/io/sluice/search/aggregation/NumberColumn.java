@@ -72,7 +72,8 @@ final class NumberColumn implements Column {
     }
 
     @Override
-    public Object keyOf(JsonNode value) {
+    public Object keyOf(JsonNode written) {
+        JsonNode value = format.asInDocuments(written);
         double number = parse(value);
         // A double cannot hold every long.
         return whole && Math.abs(number) >= 0x1p53

@@ -1,8 +1,6 @@
 package io.sluice.search.lucene;
 
 import io.sluice.error.SluiceException;
-import io.sluice.index.document.StoredDocuments;
-import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.MappedField;
@@ -84,10 +82,10 @@ final class DistanceSort extends FieldComparatorSource {
         private final LeafReader segment;
         private final SortedNumericDocValues places;
 
-        /** The documents that have a place. Those of release 0.1.0 have no doc values for it, and are read from their sources. */
+        /** The documents that have a place. Those of release 0.1.0 have no doc values for it. */
         private final @Nullable PostingsEnum placed;
 
-        private @Nullable StoredDocuments sources;
+        private @Nullable OldPlaces old;
         private double[] distances = new double[1];
         private int count;
         private int current = -1;
@@ -112,12 +110,8 @@ final class DistanceSort extends FieldComparatorSource {
                     measure((int) (place >> Integer.SIZE), (int) place);
                 }
             } else if (placed != null && (placed.docID() < doc ? placed.advance(doc) : placed.docID()) == doc) {
-                if (sources == null) sources = new StoredDocuments(segment);
-                for (GeoPoint place : Objects.requireNonNull(field)
-                        .inSource(Json.parse(sources.read(doc, true).source())))
-                    measure(
-                            GeoEncodingUtils.encodeLatitude(place.latitude()),
-                            GeoEncodingUtils.encodeLongitude(place.longitude()));
+                if (old == null) old = new OldPlaces(segment, Objects.requireNonNull(field));
+                old.read(doc, this::measure);
             }
             Arrays.sort(distances, 0, count);
             return count > 0;

@@ -1,6 +1,7 @@
 package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.field.MappedField;
@@ -55,7 +56,7 @@ final class NumberSort {
 
     SortColumn column(String name) {
         long atTheEnd = key.missingFirst() == key.descending() ? Long.MAX_VALUE : Long.MIN_VALUE;
-        long missing = key.missing() == null ? atTheEnd : parse(key.missing());
+        long missing = key.missing() == null ? atTheEnd : parse(asSortValue(key.missing()));
         SortField sortField = combined
                 ? new SortField(name, combining(missing), key.descending())
                 : new SortedNumericSortField(
@@ -65,6 +66,12 @@ final class NumberSort {
                         key.mode() == Mode.MIN ? SortedNumericSelector.Type.MIN : SortedNumericSelector.Type.MAX,
                         missing);
         return new SortColumn(sortField, value -> show((Long) value), this::parse, this::nearest);
+    }
+
+    /** As in OpenSearch, the digits of a {@code missing} date are milliseconds, in quotes or not. */
+    private JsonNode asSortValue(JsonNode missing) {
+        boolean digits = field.type().equals("date") && missing.asText().matches("-?\\d{1,18}");
+        return digits ? LongNode.valueOf(missing.asLong()) : missing;
     }
 
     private Object show(long value) {
