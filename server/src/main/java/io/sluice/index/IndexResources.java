@@ -19,11 +19,13 @@ import java.util.concurrent.TimeUnit;
 /** The threads that all the shards of one node share. */
 public final class IndexResources implements AutoCloseable {
     private static final int MAX_QUEUED_RELEASES = 4096;
+    private static final int AUDITS_A_CHECK_LASTS = 30;
 
     private final Limits limits;
     private final MergeLanes mergeLanes;
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(daemons("file-watch"));
     private final ScheduledExecutorService scrubber = Executors.newSingleThreadScheduledExecutor(daemons("file-scrub"));
+    private final ScheduledExecutorService patrol = Executors.newSingleThreadScheduledExecutor(daemons("file-patrol"));
     private final ExecutorService releaser;
     private final ExecutorService pager = Executors.newSingleThreadExecutor(daemons("page-in"));
     private final DiskRoom room = new DiskRoom();
@@ -57,6 +59,9 @@ public final class IndexResources implements AutoCloseable {
         watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);
         watcher.scheduleWithFixedDelay(room::retryAll, pause, pause, TimeUnit.MILLISECONDS);
         scrubber.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::scrub), pause, pause, TimeUnit.MILLISECONDS);
+        Duration trusted = limits.auditInterval().multipliedBy(AUDITS_A_CHECK_LASTS);
+        patrol.scheduleWithFixedDelay(
+                () -> audits.forEach(audit -> audit.patrol(trusted)), pause, pause, TimeUnit.MILLISECONDS);
     }
 
     private static ThreadFactory daemons(String name) {
@@ -93,6 +98,7 @@ public final class IndexResources implements AutoCloseable {
     public void close() {
         watcher.shutdown();
         scrubber.shutdown();
+        patrol.shutdown();
         pager.shutdown();
         releaser.shutdown();
     }
@@ -100,9 +106,9 @@ public final class IndexResources implements AutoCloseable {
     /**
      * Sizes and intervals that only tests and benchmarks change.
      *
-     * @param recordedFileBytes files of this size or more are synced and recorded, so that a restart need not read them
+     * @param pagedInBytes segments of this size or more are read into memory ahead of a copy's first searches
      */
-    record Limits(long recordedFileBytes, long maxSegmentBytes, Duration auditInterval) {
+    record Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval) {
         static Limits standard() {
             return new Limits(32 << 20, 5L << 30, Duration.ofSeconds(2));
         }

@@ -55,8 +55,8 @@ public final class LuceneStorage implements ShardStorage {
         this.resources = resources;
         this.onDamage = onDamage;
         this.folder = new ShardFolder(path, resources.releaser());
-        this.intake = new FileIntake(folder, resources.limits().recordedFileBytes());
-        this.audit = new FileAudit(folder, resources.limits().recordedFileBytes(), this::withdraw);
+        this.intake = new FileIntake(folder);
+        this.audit = new FileAudit(folder, this::withdraw);
         this.cores = new SegmentCores(folder);
         this.views = new Views(reader -> release(List.of(reader)), audit::doubtAll);
     }
@@ -177,7 +177,7 @@ public final class LuceneStorage implements ShardStorage {
     private void pageInLargeSegments(Snapshot snapshot) throws IOException {
         for (IndexFile file : snapshot.files()) {
             if (!file.name().endsWith(SegmentFiles.DATA)
-                    || file.length() < resources.limits().recordedFileBytes()) continue;
+                    || file.length() < resources.limits().pagedInBytes()) continue;
             Runnable pageIn = () -> {
                 try {
                     cores.pageIn(IndexFileNames.parseSegmentName(file.name()));

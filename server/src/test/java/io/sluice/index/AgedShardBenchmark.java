@@ -24,8 +24,7 @@ public final class AgedShardBenchmark {
         int documents = Integer.parseInt(arguments[1]);
         int refreshes = Integer.parseInt(arguments[2]);
         var standard = IndexResources.Limits.standard();
-        var limits =
-                new IndexResources.Limits(standard.recordedFileBytes(), MAX_SEGMENT_BYTES, standard.auditInterval());
+        var limits = new IndexResources.Limits(standard.pagedInBytes(), MAX_SEGMENT_BYTES, standard.auditInterval());
         try (MeasuredShard shard = new MeasuredShard(Path.of(arguments[0]), Shards.ANALYZER, limits)) {
             IntStream.range(0, documents).parallel().forEach(item -> put(shard.writer, item, true));
             shard.refresh();

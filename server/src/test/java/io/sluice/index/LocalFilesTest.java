@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.FileRecords;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
@@ -70,10 +71,10 @@ class LocalFilesTest {
         }
     }
 
-    private IndexFile receiveRecorded() throws IOException {
+    private IndexFile receiveLarge() throws IOException {
         IndexFile file = file(LARGE);
         receive(file, LARGE);
-        Shards.eventually(() -> assertThat(FileRecords.stampOf(pathOf(file))).isNotEmptyFile());
+
         // File times move in ticks of a few milliseconds, and what follows must not share the download's.
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         return file;
@@ -183,8 +184,8 @@ class LocalFilesTest {
     }
 
     @Test
-    void aRecordedFileThatWasChangedIsNotTrusted() throws IOException {
-        IndexFile file = receiveRecorded();
+    void aLargeFileThatWasChangedIsNotTrusted() throws IOException {
+        IndexFile file = receiveLarge();
         storage.close();
         Shards.flipBit(pathOf(file), 12_345);
         open();
@@ -193,35 +194,34 @@ class LocalFilesTest {
     }
 
     @Test
-    void aRecordedFileIsTrustedAtOnceAndItsRotIsFoundLater() throws IOException {
-        IndexFile file = receiveRecorded();
+    void aLargeFileIsReadWholeBeforeARestartUsesIt() throws IOException {
+        IndexFile file = receiveLarge();
         storage.close();
-        Shards.flipBit(pathOf(file), 12_345);
-        // Rot leaves the file system's stamp as the record has it.
-        FileRecords.stamp(pathOf(file), file);
-        try (IndexResources idle = new IndexResources(new IndexResources.Limits(LARGE, 1 << 30, Duration.ofHours(1)))) {
-            LuceneStorage unaudited = LuceneStorage.open(folder, idle, damage::add);
-            assertThat(unaudited.has(file)).isTrue();
-            unaudited.close();
-        }
         open();
-        storage.has(file);
+        assertThat(storage.has(file)).isTrue();
+        assertThat(storage.bytesChecked()).isEqualTo(LARGE);
+    }
+
+    @Test
+    void rotIsFoundThoughNothingReadsTheFile() throws IOException {
+        IndexFile file = receiveLarge();
+        Shards.rot(pathOf(file), 12_345, () -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100)));
         Shards.eventually(() -> assertThat(damage).hasSize(1));
         assertThat(storage.has(file)).isFalse();
     }
 
     @Test
     void aTouchedFileIsNoDamage() throws IOException {
-        IndexFile file = receiveRecorded();
+        IndexFile file = receiveLarge();
         Files.setLastModifiedTime(pathOf(file), FileTime.fromMillis(0));
-        Shards.eventually(
-                () -> assertThat(FileRecords.isStamped(pathOf(file), file)).isTrue());
+        resources.audits().forEach(FileAudit::watch);
+        assertThat(storage.has(file)).isTrue();
         assertThat(damage).isEmpty();
     }
 
     @Test
     void aDamagedFileIsNotUploaded() throws IOException {
-        IndexFile file = receiveRecorded();
+        IndexFile file = receiveLarge();
         try (InputStream whole = storage.read(file, 0, LARGE);
                 InputStream part = storage.read(file, 0, 100)) {
             Shards.flipBit(pathOf(file), 50);
@@ -249,9 +249,9 @@ class LocalFilesTest {
     void keepOnlyDropsOtherFilesPartsAndStrays() throws IOException {
         storage.close();
         Files.writeString(folder.resolve("stray"), "x");
-        Files.writeString(folder.resolve("gone.cfs" + FileRecords.STAMP_SUFFIX), "x");
+        Files.writeString(folder.resolve("gone.cfs.verified"), "x");
         open();
-        receiveRecorded();
+        receiveLarge();
         receive(file(1000), 1000);
         receive(file(2000), 100);
         receive(file(3000), 100);

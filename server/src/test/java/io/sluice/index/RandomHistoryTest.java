@@ -70,7 +70,7 @@ class RandomHistoryTest {
     @org.junit.jupiter.params.provider.MethodSource("seeds")
     void everyCopyShowsExactlyWhatWasPublished(long seed) throws IOException {
         Random random = new Random(seed);
-        // A small limit has some files recorded as verified.
+        // A small limit has some segments paged in.
         var limits = new IndexResources.Limits(50_000, 1 << 30, Duration.ofMillis(20));
         link.onMerge = _ -> new CompletableFuture<Void>().completeOnTimeout(null, 10, TimeUnit.MILLISECONDS);
         try (IndexResources resources = new IndexResources(limits)) {

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
-import io.sluice.index.folder.FileRecords;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -93,9 +93,7 @@ final class Shards {
 
     static Set<String> filesIn(Path folder) throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(name -> !name.endsWith(FileRecords.STAMP_SUFFIX))
-                    .collect(Collectors.toCollection(TreeSet::new));
+            return files.map(file -> file.getFileName().toString()).collect(Collectors.toCollection(TreeSet::new));
         }
     }
 
@@ -127,6 +125,16 @@ final class Shards {
                 if (System.nanoTime() - deadline > 0) throw e;
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
             }
+        }
+    }
+
+    /** As rot does: only the first write to a mapped page sets the change time, and that one changes nothing. */
+    static void rot(Path file, int position, IORunnable beforeTheFlip) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer bytes = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size());
+            bytes.put(position, bytes.get(position));
+            beforeTheFlip.run();
+            bytes.put(position, (byte) (bytes.get(position) ^ 1));
         }
     }
 }

@@ -22,7 +22,7 @@ public final class FileIntake {
     private static final long RECORD_EVERY_BYTES = 8 << 20;
 
     private final ShardFolder folder;
-    private final long recordedFileBytes;
+
     /** The files being checked or downloaded. */
     private final Map<String, Activity> busy = new HashMap<>();
     /** Where unfinished downloads stopped, so that going on needs no second read of the bytes so far. */
@@ -37,9 +37,8 @@ public final class FileIntake {
 
     private record Progress(IndexFile file, List<StripeProgress> stripes) {}
 
-    public FileIntake(ShardFolder folder, long recordedFileBytes) {
+    public FileIntake(ShardFolder folder) {
         this.folder = folder;
-        this.recordedFileBytes = recordedFileBytes;
     }
 
     public boolean has(IndexFile file) throws IOException {
@@ -66,7 +65,7 @@ public final class FileIntake {
             FileStamp stamp = FileStamp.of(path);
             // It may be an unfinished download. If its bytes are wrong, the download's checksum says so.
             if (stamp.length() < file.length() || Files.exists(StripeProgress.recordOf(path))) return;
-            if (stamp.length() == file.length() && adopt(file, path, stamp)) return;
+            if (stamp.length() == file.length() && adopt(file, path)) return;
         } catch (IOException e) {
             // An unreadable file is as good as a corrupt one, unless the fault is that the shard has closed.
             folder.ensureOpen();
@@ -75,13 +74,8 @@ public final class FileIntake {
         folder.discard(file.name());
     }
 
-    private boolean adopt(IndexFile file, Path path, FileStamp stamp) throws IOException {
-        if (file.length() >= recordedFileBytes && stamp.isRecorded(path, file)) {
-            WholeFile trusted = folder.markWhole(file);
-            trusted.recorded = true;
-            trusted.needsChecksum = true;
-            return true;
-        }
+    /** The whole file is read, however large: rot changes neither its length nor its change time. */
+    private boolean adopt(IndexFile file, Path path) throws IOException {
         boolean right = WholeFile.matches(path, file, bytesChecked::addAndGet);
         if (right) folder.markWhole(file);
         return right;

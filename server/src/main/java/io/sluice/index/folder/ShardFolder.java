@@ -67,8 +67,7 @@ public final class ShardFolder {
                 Optional.of(context.context() == IOContext.Context.MERGE ? ReadAdvice.SEQUENTIAL : ReadAdvice.RANDOM));
         Set<String> names = Set.of(mapped.listAll());
         for (String name : names) {
-            if (!name.endsWith(FileStamp.RECORD_SUFFIX) && !name.endsWith(StripeProgress.RECORD_SUFFIX))
-                unproven.add(name);
+            if (!name.endsWith(StripeProgress.RECORD_SUFFIX)) unproven.add(name);
             else if (!names.contains(name.substring(0, name.lastIndexOf('.')))) Files.delete(path.resolve(name));
         }
         kept.addAll(unproven);
@@ -127,10 +126,6 @@ public final class ShardFolder {
         if (!isWhole(file)) return false;
         kept.add(file.name());
         return true;
-    }
-
-    synchronized boolean isKept(String name) {
-        return kept.contains(name);
     }
 
     public synchronized void keep(String name) {
@@ -222,13 +217,6 @@ public final class ShardFolder {
         return true;
     }
 
-    /** Writes the record that lets a restart trust a synced file, unless the file is gone. */
-    synchronized void record(WholeFile file, FileStamp stamp) throws IOException {
-        if (!file.equals(whole.get(file.file.name()))) return;
-        stamp.record(file.path, file.file);
-        file.recorded = true;
-    }
-
     /** Notes how far a download with holes has come, so that the next process can go on with it. */
     synchronized void recordProgress(String name, List<StripeProgress> stripes) throws IOException {
         if (closed) return;
@@ -245,7 +233,7 @@ public final class ShardFolder {
         if ((!unproven.remove(name) && removed == null) || closed) return;
         Path file = pathOf(name);
         try {
-            if (removed == null || removed.recorded) Files.deleteIfExists(FileStamp.recordOf(file));
+
             if (removed == null) Files.deleteIfExists(StripeProgress.recordOf(file));
             if (removed != null && removed.file.length() < SLOW_TO_FREE_BYTES) Files.delete(file);
             else deleteAndFreeLater(file);

@@ -26,7 +26,9 @@ public final class WholeFile {
     /** As of the last time that the bytes were known to be right. */
     volatile FileStamp stamp;
 
-    volatile boolean recorded;
+    /** When the bytes were last known to be right, by {@link System#nanoTime}. */
+    volatile long checkedAtNanos = System.nanoTime();
+
     volatile boolean needsChecksum;
     volatile boolean downloaded;
 

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.BytesRef;
@@ -39,10 +40,13 @@ final class IdLookup {
     }
 
     ShardWriter.@Nullable Found find(String id, boolean withSource, List<String> fields) throws IOException {
-        Place place = seeker.find(new BytesRef(id));
+        BytesRef term = new BytesRef(id);
+        Place place = seeker.find(term);
         if (place == null) return null;
         Leaf leaf = Objects.requireNonNull(leaves.get(place.segment()));
         StoredDocument written = leaf.documents.read(place.doc(), withSource);
+        if (!new BytesRef(written.id()).equals(term))
+            throw new CorruptIndexException("an id leads to another document", place.segment());
         Amendment amendment = leaf.amendments.find(place.doc());
         List<Long> values = new ArrayList<>(fields.size());
         for (String field : fields) {

@@ -1,5 +1,6 @@
 package io.sluice.index.codec.stored;
 
+import io.sluice.binary.Crc32c;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 import org.apache.lucene.codecs.StoredFieldsFormat;
@@ -18,7 +19,13 @@ import org.apache.lucene.store.MergeInfo;
  */
 public final class PackedFieldsFormat extends StoredFieldsFormat {
     static final String NAME = "SluicePackedFields";
-    static final int VERSION = 0;
+    /** Of release 0.2.0, with no checksum but that of the whole file. */
+    static final int UNCHECKED_VERSION = 0;
+
+    static final int VERSION = 1;
+
+    /** Room for thousands of values in a document, which has two. It bounds what a damaged length can ask for. */
+    static final int MAX_HEADS_BYTES = 1 << 16;
 
     /** A larger merged segment holds its dictionary, so that a shard's old ones do not each keep a file. */
     private static final long LARGEST_SHARING_BYTES = 4 << 20;
@@ -47,5 +54,10 @@ public final class PackedFieldsFormat extends StoredFieldsFormat {
         boolean standsAlone = merge != null && merge.estimatedMergeBytes() > LARGEST_SHARING_BYTES;
         Dictionary shared = standsAlone ? null : policy.shareDictionary(segment);
         return new PackedFieldsWriter(directory.createOutput(fileOf(segment), context), segment, policy, shared);
+    }
+
+    /** It covers the doc id, so that a damaged offset cannot lead to another document. */
+    static int checksumOfHeads(int doc, byte[] heads) {
+        return Crc32c.of(heads) ^ doc;
     }
 }

@@ -1,14 +1,18 @@
 package io.sluice.index.codec.stored;
 
+import io.sluice.binary.Crc32c;
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.StoredFieldsReader;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.StoredFieldDataInput;
 import org.apache.lucene.index.StoredFieldVisitor;
+import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataAccessHint;
+import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FileTypeHint;
 import org.apache.lucene.store.IOContext;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class PackedFieldsReader extends StoredFieldsReader {
     /** What the clones share. */
     private record Trailer(
+            boolean checked,
             FieldInfos fields,
             int docs,
             long offsetsStart,
@@ -45,18 +50,25 @@ final class PackedFieldsReader extends StoredFieldsReader {
         IndexInput in = directory.openInput(
                 PackedFieldsFormat.fileOf(segment), context.withHints(FileTypeHint.DATA, DataAccessHint.RANDOM));
         try {
-            int version = PackedFieldsFormat.VERSION;
-            CodecUtil.checkIndexHeader(in, PackedFieldsFormat.NAME, version, version, segment.getId(), "");
+            int version = CodecUtil.checkIndexHeader(
+                    in,
+                    PackedFieldsFormat.NAME,
+                    PackedFieldsFormat.UNCHECKED_VERSION,
+                    PackedFieldsFormat.VERSION,
+                    segment.getId(),
+                    "");
+            boolean checked = version > PackedFieldsFormat.UNCHECKED_VERSION;
             CodecUtil.retrieveChecksum(in);
             in.seek(in.length() - CodecUtil.footerLength() - Long.BYTES);
             long trailerStart = in.readLong();
             in.seek(trailerStart);
             long offsetsStart = in.readVLong();
-            byte[] bytes = readBytes(in, in.readVInt());
+            byte[] bytes = readValue(in, in.readVInt(), checked);
             Dictionary dictionary = bytes.length == 0 ? DictionaryFiles.open(segment) : Dictionary.of(bytes);
             return new PackedFieldsReader(
                     in,
-                    new Trailer(fields, segment.maxDoc(), offsetsStart, trailerStart - offsetsStart, dictionary),
+                    new Trailer(
+                            checked, fields, segment.maxDoc(), offsetsStart, trailerStart - offsetsStart, dictionary),
                     true);
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(in);
@@ -66,24 +78,57 @@ final class PackedFieldsReader extends StoredFieldsReader {
 
     @Override
     public void document(int doc, StoredFieldVisitor visitor) throws IOException {
-        in.seek(startOf(doc));
-        for (int left = in.readVInt(); left > 0; left--) {
-            int tag = in.readVInt();
-            FieldInfo field = trailer.fields.fieldInfo(tag >>> Packing.BITS);
-            Packing packing = Packing.of(tag);
-            int stored = in.readVInt();
-            int length = packing == Packing.PLAIN ? stored : in.readVInt();
-            switch (visitor.needsField(field)) {
-                case YES -> {
-                    Value value = new Value(packing, readBytes(in, stored), length, trailer.dictionary);
-                    visitor.binaryField(field, new StoredFieldDataInput(value, length));
-                }
-                case NO -> in.skipBytes(stored);
-                case STOP -> {
-                    return;
-                }
+        long start = startOf(doc);
+        if (start < 0 || start >= trailer.offsetsStart) throw damaged("a document's offset", in);
+        in.seek(start);
+        if (trailer.checked) {
+            ByteArrayDataInput heads = readHeads(doc);
+            while (!heads.eof()) {
+                if (!visitValue(heads, visitor)) return;
+            }
+        } else {
+            for (int left = in.readVInt(); left > 0; left--) {
+                if (!visitValue(in, visitor)) return;
             }
         }
+    }
+
+    private ByteArrayDataInput readHeads(int doc) throws IOException {
+        int length = in.readVInt();
+        if (length < 0 || length > PackedFieldsFormat.MAX_HEADS_BYTES) throw damaged("a document's start", in);
+        byte[] heads = readBytes(in, length);
+        if (in.readInt() != PackedFieldsFormat.checksumOfHeads(doc, heads)) throw damaged("a document's start", in);
+        return new ByteArrayDataInput(heads);
+    }
+
+    /** Says whether the visitor wants more. */
+    private boolean visitValue(DataInput heads, StoredFieldVisitor visitor) throws IOException {
+        int tag = heads.readVInt();
+        FieldInfo field = trailer.fields.fieldInfo(tag >>> Packing.BITS);
+        Packing packing = Packing.of(tag);
+        int stored = heads.readVInt();
+        int length = packing == Packing.PLAIN ? stored : heads.readVInt();
+        switch (visitor.needsField(field)) {
+            case YES -> {
+                Value value = new Value(packing, readValue(in, stored, trailer.checked), length, trailer.dictionary);
+                visitor.binaryField(field, new StoredFieldDataInput(value, length));
+            }
+            case NO -> in.skipBytes(trailer.checked ? stored + Integer.BYTES : stored);
+            case STOP -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static byte[] readValue(IndexInput in, int length, boolean checked) throws IOException {
+        byte[] bytes = readBytes(in, length);
+        if (checked && in.readInt() != Crc32c.of(bytes)) throw damaged("a stored value", in);
+        return bytes;
+    }
+
+    private static CorruptIndexException damaged(String what, IndexInput in) {
+        return new CorruptIndexException(what + " is damaged", in);
     }
 
     /** Lucene asks the kernel ever more seldom while it finds the pages in memory. */

@@ -1,5 +1,6 @@
 package io.sluice.index.codec.stored;
 
+import io.sluice.binary.Crc32c;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import org.apache.lucene.codecs.StoredFieldsWriter;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.StoredFieldDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class PackedFieldsWriter extends StoredFieldsWriter {
     /** What a held value takes on the heap beside its bytes. */
     private static final int BYTES_A_VALUE = 100;
+
+    private static final int MAX_BYTES_A_HEAD = 15;
 
     private record Field(int number, Value value) {}
 
@@ -99,15 +103,30 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
     }
 
     private void write(List<Field> fields, Packer chosen) throws IOException {
-        starts.add(out.getFilePointer());
-        out.writeVInt(fields.size());
+        List<Value> values = new ArrayList<>(fields.size());
+        byte[] room = new byte[fields.size() * MAX_BYTES_A_HEAD];
+        ByteArrayDataOutput described = new ByteArrayDataOutput(room);
         for (Field field : fields) {
             Value value = chosen.pack(field.value);
-            out.writeVInt((field.number << Packing.BITS) | value.packing.ordinal());
-            out.writeVInt(value.stored.length);
-            if (value.packing != Packing.PLAIN) out.writeVInt(value.length);
-            out.writeBytes(value.stored, value.stored.length);
+            values.add(value);
+            described.writeVInt((field.number << Packing.BITS) | value.packing.ordinal());
+            described.writeVInt(value.stored.length);
+            if (value.packing != Packing.PLAIN) described.writeVInt(value.length);
         }
+        byte[] heads = ArrayUtil.copyOfSubArray(room, 0, described.getPosition());
+        if (heads.length > PackedFieldsFormat.MAX_HEADS_BYTES)
+            throw new IllegalStateException("a document has " + fields.size() + " stored values");
+        int doc = Math.toIntExact(starts.size());
+        starts.add(out.getFilePointer());
+        out.writeVInt(heads.length);
+        out.writeBytes(heads, heads.length);
+        out.writeInt(PackedFieldsFormat.checksumOfHeads(doc, heads));
+        for (Value value : values) writeChecked(value.stored);
+    }
+
+    private void writeChecked(byte[] bytes) throws IOException {
+        out.writeBytes(bytes, bytes.length);
+        out.writeInt(Crc32c.of(bytes));
     }
 
     @Override
@@ -122,7 +141,7 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
         out.writeVLong(offsetsStart);
         byte[] dictionary = chosen.dictionary == null || sharesDictionary ? new byte[0] : chosen.dictionary.bytes;
         out.writeVInt(dictionary.length);
-        out.writeBytes(dictionary, dictionary.length);
+        writeChecked(dictionary);
         out.writeLong(trailerStart);
         CodecUtil.writeFooter(out);
         if (chosen.dictionary != null) policy.onPackedWithDictionary(chosen.packed());

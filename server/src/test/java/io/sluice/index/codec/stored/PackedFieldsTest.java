@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.index.codec.SluiceCodec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
@@ -27,9 +33,12 @@ import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class PackedFieldsTest {
     private static final long SMALL = 10;
@@ -85,6 +94,48 @@ class PackedFieldsTest {
         write(LARGE, 3_000, () -> new byte[1_000], false);
         write(LARGE, 30_000, () -> new byte[0], false);
         assertAllRead();
+    }
+
+    @Test
+    void whicheverBitRotsUnderAnOpenReaderNoOtherValueIsRead(@TempDir Path folder) throws IOException {
+        write(SMALL, 3, () -> noise(20), true);
+        write(LARGE, 1, () -> new byte[200], true);
+        for (String file : directory.listAll()) {
+            try (Directory onDisk = new MMapDirectory(folder)) {
+                onDisk.copyFrom(directory, file, file, IOContext.DEFAULT);
+            }
+        }
+        String name = Stream.of(directory.listAll())
+                .filter(file -> file.endsWith(".fdt"))
+                .findFirst()
+                .orElseThrow();
+        try (Directory onDisk = new MMapDirectory(folder);
+                DirectoryReader reader = DirectoryReader.open(onDisk);
+                FileChannel file =
+                        FileChannel.open(folder.resolve(name), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer bytes = file.map(FileChannel.MapMode.READ_WRITE, 0, file.size());
+            List<String> whole = describeAll(reader);
+            int refused = 0;
+            for (int bit = 0; bit < bytes.limit() * Byte.SIZE; bit++) {
+                byte right = bytes.get(bit / Byte.SIZE);
+                bytes.put(bit / Byte.SIZE, (byte) (right ^ (1 << (bit % Byte.SIZE))));
+                try {
+                    assertThat(describeAll(reader)).as("bit %d", bit).isEqualTo(whole);
+                } catch (IOException _) {
+                    refused++;
+                }
+                bytes.put(bit / Byte.SIZE, right);
+            }
+            assertThat(refused).isGreaterThan(60 * Byte.SIZE);
+        }
+    }
+
+    private static List<String> describeAll(DirectoryReader reader) throws IOException {
+        List<String> documents = new ArrayList<>();
+        StoredFields fields = reader.storedFields();
+        for (int doc = 0; doc < reader.maxDoc(); doc++)
+            documents.add(fields.document(doc).toString());
+        return documents;
     }
 
     private void write(long shardDocs, int docs, Supplier<byte[]> source, boolean merged) throws IOException {
