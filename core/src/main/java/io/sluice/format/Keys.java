@@ -85,7 +85,11 @@ public final class Keys {
     }
 
     public static String log(String writer, long slot) {
-        return writer(writer) + "log/" + slot;
+        return logOf(writer) + slot;
+    }
+
+    public static String logOf(String writer) {
+        return writer(writer) + "log/";
     }
 
     public static String pack(String writer, long number) {

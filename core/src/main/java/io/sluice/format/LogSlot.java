@@ -6,14 +6,23 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * One object of a writer's log: records of any of its shards, or the seal that ends the log. The records are compressed
  * together, since many are too small to shrink alone.
+ *
+ * @param storedBelow every slot below this one had been stored when this one was sent, so a gap there is no crash's
  */
-public record LogSlot(boolean seal, List<Item> items) {
+public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
+    /** A writer has at most this many slots on their way, in every release. So a crash leaves gaps only among its last few. */
+    public static final int MAX_IN_FLIGHT = 8;
+
+    private static final String LOST = "the store has lost this log slot";
+    private static final int FIRST_FORMAT_WITH_STORED_BELOW = 3;
+
     public static final LogSlot SEAL = new LogSlot(true, List.of());
 
     private static final int LEAST_PACKED_BYTES = 128;
@@ -33,6 +42,26 @@ public record LogSlot(boolean seal, List<Item> items) {
     /** One record. Only the shard's primary can read its payload. */
     public record Item(ShardId shard, long term, byte[] payload) {}
 
+    /** One that says nothing of the slots before it. */
+    public LogSlot(boolean seal, List<Item> items) {
+        this(seal, items, 0);
+    }
+
+    /** What a takeover puts in the place of a slot that has vanished. It reads as a damaged one, until a backup replaces it. */
+    public static byte[] lost() {
+        return LOST.getBytes(StandardCharsets.US_ASCII);
+    }
+
+    /** The slots below the result were all stored once, as this one shows by being in the slot of that number. */
+    public long provesStoredBelow(long number) {
+        return seal ? number : Math.max(storedBelow, provenByNumber(number));
+    }
+
+    /** The same for a slot that cannot be read. */
+    public static long provenByNumber(long number) {
+        return number + 1 - MAX_IN_FLIGHT;
+    }
+
     public byte[] encode() {
         byte[] plain = new Encoder()
                 .list(items, (item, out) -> {
@@ -44,6 +73,7 @@ public record LogSlot(boolean seal, List<Item> items) {
         byte[] packed = plain.length < LEAST_PACKED_BYTES ? plain : Zstd.compress(plain, level);
         return Envelope.LOG.wrap(out -> {
             out.flag(seal);
+            if (!seal) out.number(storedBelow);
             if (packed.length < plain.length) out.number(plain.length).bytes(packed);
             else out.number(0).raw(plain, 0, plain.length);
             if (!items.isEmpty()) SlotShards.append(items, out);
@@ -51,13 +81,21 @@ public record LogSlot(boolean seal, List<Item> items) {
     }
 
     public static LogSlot decode(byte[] bytes) {
+        if (Arrays.equals(bytes, lost())) throw new CorruptDataException(LOST);
         Decoder in = Envelope.LOG.unwrap(bytes);
         boolean seal = in.flag();
+        long storedBelow = readStoredBelow(seal, in);
         int plainLength = in.format() == 1 ? 0 : in.count();
         Decoder records =
                 plainLength == 0 ? in : new Decoder(Frames.unpack(plainLength, in.bytes(), "a log slot's records"));
         return new LogSlot(
-                seal, records.list(_ -> new Item(ShardId.readFrom(records), records.number(), records.bytes())));
+                seal,
+                records.list(_ -> new Item(ShardId.readFrom(records), records.number(), records.bytes())),
+                storedBelow);
+    }
+
+    private static long readStoredBelow(boolean seal, Decoder in) {
+        return seal || in.format() < FIRST_FORMAT_WITH_STORED_BELOW ? 0 : in.number();
     }
 
     /**
@@ -76,10 +114,10 @@ public record LogSlot(boolean seal, List<Item> items) {
         }
     }
 
-    /** The memory that a slot of that length takes when it is decoded, by its first twenty bytes. They are not checked yet. */
+    /** The memory that a slot of that length takes when it is decoded, by its first thirty bytes. They are not checked yet. */
     public static int plainLength(byte[] start, int length) {
         Decoder in = Envelope.LOG.peek(start);
-        in.flag();
+        readStoredBelow(in.flag(), in);
         return in.format() == 1 ? length : Math.max(length, in.count());
     }
 }

@@ -13,9 +13,6 @@ import java.util.Set;
  * @param published gets each shard that the head names
  */
 record WriterCheck(BucketReader bucket, Findings findings, String writer, long lastListed, Set<ShardId> published) {
-    /** A writer has up to this many slots on their way at once, so a crash can leave a gap among its last few. */
-    private static final int SLOTS_IN_FLIGHT = 8;
-
     void look(Set<String> problems) {
         Head head = bucket.require(Keys.head(writer), Head::decode);
         head.entries().forEach(entry -> published.add(entry.shard()));
@@ -46,7 +43,8 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
     private void judgeGap(long slot, Set<String> problems) {
         String gap = Keys.log(writer, slot) + " is missing, and the log goes on to slot " + lastListed;
         LogSlot last = bucket.find(Keys.log(writer, lastListed), LogSlot::decode);
-        if (lastListed - slot >= SLOTS_IN_FLIGHT || (last != null && last.seal())) problems.add(gap);
+        if (slot < (last == null ? LogSlot.provenByNumber(lastListed) : last.provesStoredBelow(lastListed)))
+            problems.add(gap);
         else if (bucket.require(Keys.head(writer), Head::decode).logStart() <= slot)
             findings.doubts.add(gap + ". A crash can leave such a gap, and nothing after it was then acknowledged");
     }

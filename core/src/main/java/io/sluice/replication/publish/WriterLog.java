@@ -40,7 +40,7 @@ final class WriterLog {
     private static final long SENDING_MILLIS = 5;
 
     /** While the store is slow, slots grow in place of multiplying. */
-    private static final int MAX_UPLOADS = 8;
+    private static final int MAX_UPLOADS = LogSlot.MAX_IN_FLIGHT;
 
     /** A log that has been full for this long is stuck, and its writes are refused without a wait. */
     private static final long ROOM_PATIENCE_MILLIS = 3_000;
@@ -258,7 +258,7 @@ final class WriterLog {
     }
 
     private boolean upload(Slot slot) {
-        byte[] bytes = node.fibers().call(new LogSlot(false, slot.items)::encode);
+        byte[] bytes = node.fibers().call(new LogSlot(false, slot.items, confirmedSlots())::encode);
         return writes.write(Keys.log(writer, slot.number), bytes, BlobStore.Condition.ABSENT)
                 instanceof Requests.Outcome.Won;
     }

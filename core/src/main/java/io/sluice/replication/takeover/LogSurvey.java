@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
@@ -47,20 +46,28 @@ final class LogSurvey {
         this.memoryBytes = memoryBytes;
     }
 
-    /**
-     * Goes on to the seal, or to the slot {@code to}.
-     *
-     * @param whenFree is given the key of a slot that was free, and returns what it holds now
-     */
-    SealedLog run(long to, Function<String, byte[]> whenFree) {
+    /** What to do about a slot that was free when it was read. */
+    @FunctionalInterface
+    interface WhenFree {
+        /**
+         * Returns what the slot holds now.
+         *
+         * @param later the reads of the slots right after it, in order
+         */
+        byte[] fill(long slot, List<CompletableFuture<Optional<BlobStore.Start>>> later);
+    }
+
+    /** Goes on to the seal, or to the slot {@code to}. */
+    SealedLog run(long to, WhenFree whenFree) {
         int first = requests.areScarce() ? SPARING_WINDOW : FIRST_WINDOW;
         int widest = memoryBytes == 0 ? 1 : WIDEST_WINDOW;
         for (int window = Math.min(first, widest); next() < to; window = Math.min(2 * window, widest)) {
-            for (CompletableFuture<Optional<BlobStore.Start>> read : readAhead(Math.min(window, to - next()))) {
-                String key = Keys.log(writer, next());
-                BlobStore.Start start = fibers.await(read).orElseGet(() -> whole(whenFree.apply(key)));
+            List<CompletableFuture<Optional<BlobStore.Start>>> reads = readAhead(Math.min(window, to - next()));
+            for (int i = 0; i < reads.size(); i++) {
+                var later = reads.subList(i + 1, reads.size());
+                BlobStore.Start start = fibers.await(reads.get(i)).orElseGet(() -> whole(whenFree.fill(next(), later)));
                 if (start.length() <= LEAST_START_BYTES && LogSlot.isSeal(start.bytes())) return found();
-                slots.add(slot(key, start));
+                slots.add(slot(Keys.log(writer, next()), start));
             }
         }
         return found();

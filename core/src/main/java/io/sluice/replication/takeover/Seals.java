@@ -8,6 +8,7 @@ import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
+import java.util.function.BooleanSupplier;
 
 /** Deposes a writer: first its head, so that it publishes and trims no more, then its log, so that it acknowledges no more. */
 public final class Seals {
@@ -34,33 +35,53 @@ public final class Seals {
     public Head recordLogEnd(Stored<Head> sealed) {
         Stored<Head> head = sealed;
         while (head.value().logEnd() == Head.LOG_OPEN)
-            head = replace(
-                    head, head.value().seal(sealLog(head.value(), 0).range().to()));
+            head = replace(head, head.value().seal(endOfUnneededLog(head.value())));
         return head.value();
     }
 
-    /** Creates the seal in the first free slot, or finds it there. The head is sealed. See {@link LogSurvey} for the memory. */
-    SealedLog sealLog(Head head, long memoryBytes) {
-        return new LogSurvey(fibers, requests, head.writer(), head.logStart(), memoryBytes)
-                .run(Long.MAX_VALUE, this::trySeal);
+    private long endOfUnneededLog(Head head) {
+        return new LogSurvey(fibers, requests, head.writer(), head.logStart(), 0)
+                .run(Long.MAX_VALUE, (slot, _) -> tryFill(head.writer(), slot, LogSlot.SEAL.encode()))
+                .range()
+                .to();
     }
 
-    /** Looks at a range that an earlier takeover sealed, or that its writer forfeited. */
-    SealedLog survey(Owner.LogRange range, long memoryBytes) {
+    /**
+     * Creates the seal in the first slot that was never stored, or finds it there. A slot that was stored and is gone is marked as
+     * lost, so that every later takeover finds the same log. The head is sealed. See {@link LogSurvey} for the memory.
+     */
+    SealedLog sealLog(Head head, long memoryBytes) {
+        String writer = head.writer();
+        LaterSlots later = new LaterSlots(fibers, requests, writer);
+        return new LogSurvey(fibers, requests, writer, head.logStart(), memoryBytes)
+                .run(Long.MAX_VALUE, (slot, reads) -> {
+                    // Cleanup notes the log's end in the head before it deletes a slot.
+                    boolean lost = later.proveStored(slot, reads)
+                            && Stored.head(requests, writer).value().logEnd() == Head.LOG_OPEN;
+                    return tryFill(writer, slot, lost ? LogSlot.lost() : LogSlot.SEAL.encode());
+                });
+    }
+
+    /**
+     * Looks at a range that an earlier takeover sealed, or that its writer forfeited.
+     *
+     * @param stillNeeded asked after a slot was found missing, to tell a loss from cleanup
+     */
+    SealedLog survey(Owner.LogRange range, long memoryBytes, BooleanSupplier stillNeeded) {
         SealedLog log = new LogSurvey(fibers, requests, range.writer(), range.from(), memoryBytes)
-                .run(range.to(), key -> {
-                    throw SealedLog.gone(key);
+                .run(range.to(), (slot, _) -> {
+                    if (stillNeeded.getAsBoolean()) return tryFill(range.writer(), slot, LogSlot.lost());
+                    throw SealedLog.gone(Keys.log(range.writer(), slot));
                 });
         if (!log.range().equals(range))
             throw SealedLog.gone(Keys.log(range.writer(), log.range().to()));
         return log;
     }
 
-    /** Returns what the slot holds afterwards: the seal, or records that got there first. */
-    private byte[] trySeal(String key) {
-        byte[] seal = LogSlot.SEAL.encode();
-        return switch (requests.write(key, seal, BlobStore.Condition.ABSENT)) {
-            case Requests.Outcome.Won _ -> seal;
+    /** Returns what the slot holds afterwards: these bytes, or others that got there first. */
+    private byte[] tryFill(String writer, long slot, byte[] bytes) {
+        return switch (requests.write(Keys.log(writer, slot), bytes, BlobStore.Condition.ABSENT)) {
+            case Requests.Outcome.Won _ -> bytes;
             case Requests.Outcome.Lost lost -> lost.stored().bytes();
         };
     }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -119,9 +120,7 @@ public final class Takeover {
             if (hasLetGo(head, shard, owner)) return afterLettingGo(head, shard, owner);
             if (head.sealed()) break;
             // An owner that has published nothing cannot release, but it can retire its own term.
-            if (head.entry(shard, owner.term()) == null
-                    && !owner.equals(Objects.requireNonNull(Stored.owner(requests, shard))
-                            .value())) return null;
+            if (head.entry(shard, owner.term()) == null && !stillOwns(shard, owner)) return null;
             order.check(owner.term());
         }
         Stored<Head> seen = readUnlessDeposing(owner.writer());
@@ -158,7 +157,8 @@ public final class Takeover {
         Head.Forfeit forfeit = head.forfeit(shard, owner.term());
         // An owner that never published in its term took no writes, and the base stays as it was.
         Owner.Base base = entry == null ? owner.base() : Owner.Base.of(entry, forfeit == null ? null : forfeit.log());
-        return new Ending(base, base.log() == null ? SealedLog.EMPTY : survey(base.log()));
+        return new Ending(
+                base, base.log() == null ? SealedLog.EMPTY : survey(base.log(), () -> stillOwns(shard, owner)));
     }
 
     /** {@code seen} is null only while another shard's takeover is deposing the writer. */
@@ -176,12 +176,17 @@ public final class Takeover {
         return fibers.await(shared);
     }
 
-    private SealedLog survey(Owner.LogRange range) {
+    private boolean stillOwns(ShardId shard, Owner owner) {
+        return owner.equals(
+                Objects.requireNonNull(Stored.owner(requests, shard)).value());
+    }
+
+    private SealedLog survey(Owner.LogRange range, BooleanSupplier stillNeeded) {
         return fibers.await(surveying.computeIfAbsent(
                 range,
                 _ -> fibers.supply(() -> {
                     try {
-                        return seals.survey(range, surveyBytes);
+                        return seals.survey(range, surveyBytes, stillNeeded);
                     } finally {
                         surveying.remove(range);
                     }

@@ -1,0 +1,121 @@
+package io.sluice.replication.takeover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.blob.BlobException;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Errand;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
+import io.sluice.format.Owner;
+import io.sluice.id.ShardId;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.ThreadFibers;
+import io.sluice.sim.InstantStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** A slot that has vanished is not the log's end wherever a later slot shows that it was stored. */
+final class LostSlotTest {
+    private static final String DEAD = "a-0123456789abcdef";
+    private static final ShardId SHARD = new ShardId("u", 0);
+    private static final int MEMORY_BYTES = 64_000;
+    private static final Head SEALED = Head.empty(DEAD).seal(Head.LOG_OPEN);
+
+    private final Fibers fibers = new ThreadFibers();
+    private final InstantStore store = new InstantStore();
+    private final Requests requests =
+            new Bucket(fibers, _ -> store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
+    private final Seals seals = new Seals(fibers, requests);
+
+    @Test
+    void anySlotButTheLastIsMissed() {
+        for (int lost = 0; lost < 19; lost++) {
+            writeLog(20, slot -> slot);
+            store.remove(Keys.log(DEAD, lost));
+            assertThat(seal().range().to()).as("without slot %d", lost).isEqualTo(20);
+        }
+    }
+
+    @Test
+    void aGapLongerThanAnyReadAheadIsMissed() {
+        writeLog(200, slot -> slot);
+        for (int slot = 0; slot < 199; slot++) store.remove(Keys.log(DEAD, slot));
+        assertThat(seal().range().to()).isEqualTo(200);
+    }
+
+    @Test
+    void theReadsAheadStandInForAListingThatIsRefused() {
+        store.fault = (verb, _) -> verb == Errand.Verb.LIST ? BlobException.Kind.REFUSED : null;
+        writeLog(6, slot -> slot);
+        store.remove(Keys.log(DEAD, 4));
+        assertThat(seal().range().to()).isEqualTo(6);
+    }
+
+    @Test
+    void slotsThatSayNothingProveALossByTheirNumber() {
+        writeLog(4 + LogSlot.MAX_IN_FLIGHT + 1, _ -> 0);
+        store.remove(Keys.log(DEAD, 4));
+        assertThat(seal().range().to()).isEqualTo(4 + LogSlot.MAX_IN_FLIGHT + 1);
+    }
+
+    @Test
+    void aGapThatACrashCanLeaveEndsTheLog() {
+        writeLog(4 + LogSlot.MAX_IN_FLIGHT, slot -> Math.min(slot, 4));
+        store.remove(Keys.log(DEAD, 4));
+        assertThat(replay(seal())).hasSize(4);
+    }
+
+    @Test
+    void aLogThatCleanupIsRemovingHasLostNothing() {
+        writeLog(20, slot -> slot);
+        store.set(Keys.head(DEAD), SEALED.seal(20).encode());
+        store.remove(Keys.log(DEAD, 4));
+        assertThat(seal().range().to()).isEqualTo(4);
+    }
+
+    @Test
+    void theReplayNamesTheSlotUntilItIsPutBack() {
+        writeLog(6, slot -> slot);
+        Owner.LogRange range = seal().range();
+        String key = Keys.log(DEAD, 5);
+        byte[] backup = store.bytes(key);
+        store.remove(key);
+        assertThatThrownBy(() -> survey(range, false)).hasMessageContaining("is gone");
+        assertThatThrownBy(() -> replay(survey(range, true)))
+                .hasMessageContaining(key + " is damaged (the store has lost");
+        store.set(key, backup);
+        assertThat(replay(survey(range, true))).hasSize(6);
+    }
+
+    private void writeLog(int slots, LongUnaryOperator storedBelow) {
+        store.keys().forEach(store::remove);
+        store.set(Keys.head(DEAD), SEALED.encode());
+        List<LogSlot.Item> items = List.of(new LogSlot.Item(SHARD, 1, new byte[1]));
+        for (int slot = 0; slot < slots; slot++)
+            store.set(Keys.log(DEAD, slot), new LogSlot(false, items, storedBelow.applyAsLong(slot)).encode());
+    }
+
+    private SealedLog seal() {
+        return fibers.supply(() -> seals.sealLog(SEALED, MEMORY_BYTES)).join();
+    }
+
+    private SealedLog survey(Owner.LogRange range, boolean needed) {
+        return fibers.supply(() -> seals.survey(range, MEMORY_BYTES, () -> needed))
+                .join();
+    }
+
+    private List<LogSlot.Item> replay(SealedLog log) {
+        List<LogSlot.Item> items = new ArrayList<>();
+        fibers.run(() -> new ShardLog(new SlotBuffer(fibers, requests, MEMORY_BYTES), log, SHARD, 1)
+                        .replay(items::addAll))
+                .join();
+        return items;
+    }
+}
