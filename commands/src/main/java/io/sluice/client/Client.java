@@ -7,17 +7,20 @@ import io.vertx.core.http.ConnectionPoolTooBusyException;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +32,10 @@ public final class Client {
     private static final int CONNECTIONS_PER_ENDPOINT = 256;
     private static final int WAITING_PER_ENDPOINT = 8_192;
     private static final int ATTEMPTS = 3;
+    private static final long LONGEST_SILENCE_MILLIS = 30_000;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
+    private final Vertx vertx;
     private final HttpClient http;
     private final List<Endpoint> endpoints;
     private final Access access;
@@ -63,6 +68,7 @@ public final class Client {
                 // A request on the connection gets the failure too, and without a handler it is also logged.
                 .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
                 .build();
+        this.vertx = vertx;
         this.endpoints = endpoints;
         this.access = access;
     }
@@ -124,8 +130,21 @@ public final class Client {
         var answer = request.body().isEmpty()
                 ? opened.send()
                 : opened.putHeader(HttpHeaders.CONTENT_TYPE, "application/json").send(Buffer.buffer(request.body()));
-        return answer.compose(
-                response -> response.body().map(body -> new Reply(response.statusCode(), body.getBytes())));
+        return answer.compose(response -> {
+            long silenceMillis = Math.min(request.timeout().toMillis(), LONGEST_SILENCE_MILLIS);
+            Buffer body = Buffer.buffer();
+            return readInto(body, response, silenceMillis).map(_ -> new Reply(response.statusCode(), body.getBytes()));
+        });
+    }
+
+    /** A request's timeout ends with the head of its answer, and a connection can fall silent after that. */
+    private Future<Void> readInto(Buffer body, HttpClientResponse response, long silenceMillis) {
+        AtomicInteger lengthBefore = new AtomicInteger();
+        long watch = vertx.setPeriodic(silenceMillis, _ -> {
+            if (lengthBefore.getAndSet(body.length()) == body.length())
+                response.request().reset(0, new IOException("the answer stopped halfway"));
+        });
+        return response.handler(body::appendBuffer).end().andThen(_ -> vertx.cancelTimer(watch));
     }
 
     private static Reply failed(Endpoint endpoint, Throwable failure, boolean sent) {

@@ -122,7 +122,8 @@ public record SnapshotEndpoints(
         return resolver.latest().thenApply(catalog -> {
             ObjectNode answer = Json.object();
             ArrayNode list = answer.putArray("snapshots");
-            matching(catalog, request.list("snapshot"), lenient).forEach(entry -> list.add(describe(entry)));
+            SnapshotNames.matching(catalog.holds().snapshots(), request.list("snapshot"), lenient)
+                    .forEach(entry -> list.add(describe(entry)));
             return RestResponse.ok(answer);
         });
     }
@@ -133,7 +134,8 @@ public record SnapshotEndpoints(
         wildcards.check(names, "snapshots");
         return editor.edit(request, catalog -> {
             Holds holds = catalog.holds();
-            for (SnapshotEntry entry : matching(catalog, names, false)) holds = holds.without(entry);
+            for (SnapshotEntry entry : SnapshotNames.matching(catalog.holds().snapshots(), names, false))
+                holds = holds.without(entry);
             return catalog.with(holds);
         });
     }
@@ -204,18 +206,6 @@ public record SnapshotEndpoints(
         if (entry.state() == SnapshotEntry.State.SUCCESS) return entry;
         throw new SluiceException(
                 400, "snapshot_restore_exception", "cannot restore [" + name + "], whose state is " + entry.state());
-    }
-
-    private static List<SnapshotEntry> matching(Catalog catalog, List<String> names, boolean lenient) {
-        for (String name : names) {
-            boolean plain = !name.equals("_all") && !name.equals("_current") && !Wildcards.isPattern(name);
-            if (plain && !lenient && catalog.holds().snapshot(name).isEmpty()) throw Snapshots.missing(name);
-        }
-        return catalog.holds().snapshots().stream()
-                .filter(entry -> names.contains("_all")
-                        || (names.contains("_current") && entry.state() == SnapshotEntry.State.IN_PROGRESS)
-                        || Wildcards.matchesAny(names, entry.name()))
-                .toList();
     }
 
     private static ObjectNode describe(SnapshotEntry entry) {
