@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.Map;
 
 /** A tree of valid JSON whose numbers keep their text. No number type holds them all: an exponent may not even fit an int. */
 public final class ExactTree {
@@ -30,10 +31,27 @@ public final class ExactTree {
         }
     }
 
-    /** Whether two values differ only in spacing, escapes, the order of keys, and the spelling of equal decimals. */
+    /**
+     * Whether two values differ only in spacing, escapes, the order of keys, and the spelling of equal decimals. It builds no
+     * tree of an array or an object, which can take fifty times their text.
+     */
     public static boolean saySame(RawJson one, RawJson other) {
+        if (one.sameBytes(other)) return true;
+        if (one.isArray() || other.isArray())
+            return one.isArray() && other.isArray() && one.elementsMatch(other, ExactTree::saySame);
+        if (one.isObject() || other.isObject())
+            return one.isObject() && other.isObject() && saySame(one.members(), other.members());
         return one.tree().equals(other.tree())
                 && of(one.toBytes()).equals((a, b) -> a.equals(b) || areOneNumber(a, b) ? 0 : 1, of(other.toBytes()));
+    }
+
+    private static boolean saySame(Map<String, RawJson> one, Map<String, RawJson> other) {
+        if (one.size() != other.size()) return false;
+        for (Map.Entry<String, RawJson> member : one.entrySet()) {
+            RawJson value = other.get(member.getKey());
+            if (value == null || !saySame(member.getValue(), value)) return false;
+        }
+        return true;
     }
 
     private static boolean areOneNumber(JsonNode a, JsonNode b) {

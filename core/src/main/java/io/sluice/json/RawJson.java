@@ -1,7 +1,6 @@
 package io.sluice.json;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +146,23 @@ public final class RawJson {
         return elements;
     }
 
+    /** Whether two arrays are as long, and each pair of elements passes the test. It holds one pair at a time. */
+    boolean elementsMatch(RawJson other, BiPredicate<RawJson, RawJson> test) {
+        try (JsonParser own = Json.MAPPER.createParser(bytes, start, length());
+                JsonParser others = Json.MAPPER.createParser(other.bytes, other.start, other.length())) {
+            own.nextToken();
+            others.nextToken();
+            while (true) {
+                boolean ends = own.nextToken().isStructEnd();
+                if (ends != others.nextToken().isStructEnd()) return false;
+                if (ends) return true;
+                if (!test.test(partAt(own), other.partAt(others))) return false;
+            }
+        } catch (IOException e) {
+            throw Json.malformed(e);
+        }
+    }
+
     public JsonNode tree() {
         return Json.parse(toBytes());
     }
@@ -167,21 +184,18 @@ public final class RawJson {
     private void split(ObjectMapper limits, BiConsumer<String, RawJson> parts) {
         try (JsonParser parser = limits.createParser(bytes, start, length())) {
             parser.nextToken();
-            for (JsonToken token = parser.nextValue(); !token.isStructEnd(); token = parser.nextValue()) {
-                String name = parser.currentName();
-                int from = start + (int) parser.currentTokenLocation().getByteOffset();
-                parser.skipChildren().finishToken();
-                parts.accept(
-                        name,
-                        new RawJson(
-                                bytes,
-                                from,
-                                start + (int) parser.currentLocation().getByteOffset()));
-            }
+            while (!parser.nextValue().isStructEnd()) parts.accept(parser.currentName(), partAt(parser));
             if (parser.nextToken() != null) throw SluiceException.parsing("malformed JSON: text follows the value");
         } catch (IOException e) {
             throw Json.malformed(e);
         }
+    }
+
+    /** The value at which a parser of this one stands. It leaves the parser at that value's end. */
+    private RawJson partAt(JsonParser parser) throws IOException {
+        int from = start + (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren().finishToken();
+        return new RawJson(bytes, from, start + (int) parser.currentLocation().getByteOffset());
     }
 
     private static boolean isSpace(byte b) {

@@ -3,6 +3,7 @@ package io.sluice.mapping;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -39,6 +40,7 @@ public final class DocumentParser {
     /** A Lucene field as an object, and its value in the writer's buffer. */
     private static final int BYTES_FOR_A_FIELD = 72;
 
+    private static final int BYTES_FOR_A_NODE = 80;
     private static final int PREVIEW_LENGTH = 100;
 
     private static final ObjectReader PART =
@@ -152,7 +154,7 @@ public final class DocumentParser {
     private void value(@Nullable Mapped mapped, MappedObject parent, String name) throws IOException {
         JsonToken token = json.currentToken();
         if (token.isStructStart() && mapped instanceof MappedGeoPoint places) {
-            for (JsonNode place : GeoPoint.values(PART.<JsonNode>readTree(json)).toList())
+            for (JsonNode place : GeoPoint.values(meteredTree()).toList())
                 index(places, place.asToken(), place.isContainerNode() ? place.toString() : place.asText());
         } else if (token == JsonToken.START_ARRAY && mapped == null && isTemplatedPlace(parent, name)) {
             newObject(parent, name);
@@ -179,6 +181,17 @@ public final class DocumentParser {
             throw SluiceException.mapping("object mapping for [" + parent.prefix() + name + "] tried to parse field ["
                     + name + "] as object, but found a concrete value");
         }
+    }
+
+    /** The current value, counted as its tree grows. */
+    private JsonNode meteredTree() throws IOException {
+        return PART.readTree(new JsonParserDelegate(json) {
+            @Override
+            public JsonToken nextToken() throws IOException {
+                meter.addBytes(BYTES_FOR_A_NODE);
+                return super.nextToken();
+            }
+        });
     }
 
     private void field(MappedField field, JsonToken token) throws IOException {

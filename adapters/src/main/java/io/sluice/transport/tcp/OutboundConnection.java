@@ -109,7 +109,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
         List<CompletableFuture<byte[]>> lost = List.copyOf(awaited.values());
         awaited.clear();
         link.onClosed(this, failure);
-        lost.forEach(reply -> reply.completeExceptionally(failure));
+        lost.forEach(reply -> reply.completeExceptionally(failure.afterSending()));
     }
 
     @Override

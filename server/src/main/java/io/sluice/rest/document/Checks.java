@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks that several document endpoints share, with OpenSearch's wording. */
 final class Checks {
     static final int MAX_ID_BYTES = 512;
+    static final int MAX_ROUTING_BYTES = 32_766;
 
     /** What OpenSearch's own clients send for a version that is not set. */
     static final long ANY_VERSION = -3;
@@ -42,6 +43,13 @@ final class Checks {
             }
             i += Character.charCount(c);
         }
+    }
+
+    /** A document's routing key is indexed as one term. */
+    static void routing(String key) {
+        wellFormed("routing", key);
+        if (key.length() > MAX_ROUTING_BYTES / 3 && key.getBytes(StandardCharsets.UTF_8).length > MAX_ROUTING_BYTES)
+            throw SluiceException.illegalArgument("[routing] must be no longer than " + MAX_ROUTING_BYTES + " bytes");
     }
 
     static String versionType(String text) {

@@ -59,7 +59,7 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
         onSchema(schema);
         String key = target.documentRouting(routing == null || routing.isEmpty() ? null : routing);
         if (key != null) {
-            Checks.wellFormed("routing", key);
+            Checks.routing(key);
         } else if (schema.routingRequired()) {
             throw new SluiceException(
                     400, "routing_missing_exception", "routing is required for [" + index + "]/[" + id + "]");

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One request's writes to an index that does not exist. A 4xx says that nothing was changed, so it creates no index. */
 record FirstWrites(String name, List<WriteRequest> writes) {
@@ -18,7 +19,7 @@ record FirstWrites(String name, List<WriteRequest> writes) {
         List<WriteRequest> creating =
                 writes.stream().filter(WriteRequest::createsIndex).toList();
         for (WriteRequest write : creating) {
-            Outcome refusal = EmptyIndex.refusalOf(write.operation(Objects.requireNonNull(write.id), null));
+            Outcome refusal = refusalOf(write);
             if (refusal == null) return creator.createForWrite(name);
             refusals.add(refusal);
         }
@@ -26,11 +27,22 @@ record FirstWrites(String name, List<WriteRequest> writes) {
         return CompletableFuture.failedFuture(SluiceException.indexNotFound(name));
     }
 
-    /** Leaves the outcome open where overload refused all the writes after their index was created. */
+    private static @Nullable Outcome refusalOf(WriteRequest write) {
+        try {
+            if (write.routing != null) Checks.routing(write.routing);
+        } catch (SluiceException e) {
+            return new Outcome.Failed(e);
+        }
+        return EmptyIndex.refusalOf(write.operation(Objects.requireNonNull(write.id), null));
+    }
+
+    /** Leaves the outcome open where overload or want of memory refused all the writes after their index was created. */
     void amend() {
         if (writes.stream().anyMatch(write -> write.outcome instanceof Outcome.Written)) return;
         for (WriteRequest write : writes) {
-            if (write.item != null && write.outcome instanceof Outcome.Failed failed && failed.isRefusal()) {
+            if (write.item != null
+                    && write.outcome instanceof Outcome.Failed failed
+                    && (failed.isRefusal() || failed.cause().status() == 413)) {
                 write.outcome = new Outcome.Failed(new SluiceException(
                         503,
                         "unavailable_shards_exception",

@@ -89,7 +89,7 @@ final class Batch {
                         firsts.length,
                         Math.min(threads, firsts.length / IndexedAhead.DOCUMENTS_FOR_A_THREAD),
                         piece -> prepared[firsts[piece]] = decide(operations.get(firsts[piece])));
-        for (int i = 0; i < prepared.length; i++) {
+        for (int i = 0; i < prepared.length && !endsBatch(prepared[i]); i++) {
             Decision decision = prepared[i] != null ? prepared[i] : newFieldsOf(operations.get(i));
             if (decision instanceof Decision.NeedsMapping needed) additions.put(i, needed);
         }
@@ -104,6 +104,7 @@ final class Batch {
         for (int i = 0; i < prepared.length; i++) {
             String id = operations.get(i).id();
             Decision decision = prepared[i] != null ? prepared[i] : decide(operations.get(i));
+            if (endsBatch(decision)) break;
             if (decision instanceof Decision.Write write) {
                 latest.put(
                         id,
@@ -124,6 +125,11 @@ final class Batch {
         latest.clear();
         loadedBytes.set(loadedBefore);
         return additions;
+    }
+
+    /** The writes after a refusal for overload are refused too, so they must add no field. */
+    private static boolean endsBatch(@Nullable Decision decision) {
+        return decision instanceof Decision.Answer answer && answer.outcome().isRefusal();
     }
 
     private @Nullable Decision newFieldsOf(Operation operation) {

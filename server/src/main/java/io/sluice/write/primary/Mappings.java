@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One index's mapping as a primary uses and extends it. Thread-safe. */
@@ -104,8 +105,12 @@ final class Mappings {
     /**
      * Stores new fields with one change of the catalog. Each source is parsed again with the fields of those before it,
      * so that one which they make unfit adds none of its own.
+     *
+     * @param builtOn whether later writes were decided as if the one at a position succeeds. If it does not, the rest are left
+     *     for the caller to decide again.
      */
-    CompletableFuture<Extended> extend(Map<Integer, Decision.NeedsMapping> needs, Addressing addressing) {
+    CompletableFuture<Extended> extend(
+            Map<Integer, Decision.NeedsMapping> needs, IntPredicate builtOn, Addressing addressing) {
         Extended outcome = new Extended(ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>());
         return catalog.update(current -> {
                     outcome.added().clear();
@@ -117,13 +122,14 @@ final class Mappings {
                         needs.keySet().forEach(position -> outcome.refused().put(position, forbidden));
                         return current;
                     }
-                    Schema schema = extend(schemas.of(index), needs, outcome);
+                    Schema schema = extend(schemas.of(index), needs, builtOn, outcome);
                     return outcome.added().isEmpty() ? current : current.with(index.withMappings(schema.mappings()));
                 })
                 .thenApply(_ -> outcome);
     }
 
-    private static Schema extend(Schema before, Map<Integer, Decision.NeedsMapping> needs, Extended outcome) {
+    private static Schema extend(
+            Schema before, Map<Integer, Decision.NeedsMapping> needs, IntPredicate builtOn, Extended outcome) {
         Schema schema = before;
         Set<ObjectNode> mapped = new HashSet<>();
         for (Map.Entry<Integer, Decision.NeedsMapping> entry : needs.entrySet()) {
@@ -138,6 +144,7 @@ final class Mappings {
                 mapped.add(need.addition());
             } catch (SluiceException e) {
                 outcome.refused().put(entry.getKey(), e);
+                if (builtOn.test(entry.getKey())) break;
             }
         }
         return schema;

@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Scheduler;
+import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
@@ -26,9 +27,14 @@ final class NewFields {
     private final Scheduler scheduler;
     private final Set<Integer> added = new HashSet<>();
     private final Map<Integer, SluiceException> refused = new HashMap<>();
+    private final List<Operation> operations;
+    private final Map<String, Integer> lastPositions = new HashMap<>();
     private int rounds;
 
-    NewFields(Mappings mappings, Scheduler scheduler) {
+    NewFields(Mappings mappings, Scheduler scheduler, List<Operation> operations) {
+        this.operations = operations;
+        for (int i = 0; i < operations.size(); i++)
+            lastPositions.put(operations.get(i).id(), i);
         this.mappings = mappings;
         this.scheduler = scheduler;
     }
@@ -53,7 +59,7 @@ final class NewFields {
                     });
         }
         return scheduler
-                .orTimeout(mappings.extend(needs, addressing), TIMEOUT_MILLIS)
+                .orTimeout(mappings.extend(needs, this::isFollowed, addressing), TIMEOUT_MILLIS)
                 .exceptionally(failure -> {
                     if (Failures.unwrap(failure) instanceof SluiceException known) throw known;
                     throw unfinished("the blob store has not confirmed its new fields");
@@ -62,6 +68,11 @@ final class NewFields {
                     added.addAll(outcome.added());
                     refused.putAll(outcome.refused());
                 });
+    }
+
+    /** Whether a later write has the same id. */
+    private boolean isFollowed(int position) {
+        return lastPositions.getOrDefault(operations.get(position).id(), position) > position;
     }
 
     /** The reply, with an open outcome in place of each refusal that would be untrue. */
@@ -73,12 +84,14 @@ final class NewFields {
             case ShardReply.Done done -> {
                 List<Outcome> outcomes = new ArrayList<>(done.outcomes());
                 for (int position : added) {
-                    if (outcomes.get(position) instanceof Outcome.Failed(SluiceException cause)) {
-                        outcomes.set(
-                                position,
-                                new Outcome.Failed(unfinished(
-                                        "its new fields were added to the mapping, and then " + cause.reason())));
-                    }
+                    if (outcomes.get(position) instanceof Outcome.Written) continue;
+                    String why = outcomes.get(position) instanceof Outcome.Failed(SluiceException cause)
+                            ? cause.reason()
+                            : "the document was not as it had expected";
+                    outcomes.set(
+                            position,
+                            new Outcome.Failed(
+                                    unfinished("its new fields were added to the mapping, and then " + why)));
                 }
                 yield new ShardReply.Done(outcomes, done.maxSeqNo());
             }

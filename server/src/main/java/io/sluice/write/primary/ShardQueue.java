@@ -131,7 +131,7 @@ final class ShardQueue {
             Envelope envelope, ShardRequest.Writes writes, Turn.NeedsMapping needed) {
         CompletableFuture<Void> over = new CompletableFuture<>();
         writes.operations().forEach(operation -> reserved.put(operation.id(), over));
-        NewFields fields = new NewFields(mappings, scheduler);
+        NewFields fields = new NewFields(mappings, scheduler, writes.operations());
         return tryAgain(envelope, writes, fields, needed)
                 .whenComplete((_, _) -> {
                     writes.operations().forEach(operation -> reserved.remove(operation.id()));

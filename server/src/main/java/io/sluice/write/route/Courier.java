@@ -10,6 +10,7 @@ import io.sluice.id.ShardId;
 import io.sluice.runtime.Scheduler;
 import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
+import io.sluice.transport.UnreachableException;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -142,6 +143,10 @@ final class Courier implements AutoCloseable {
                     transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));
             var _ = call.thenApply(bytes -> new Decoder(bytes).list(ShardReply::readFrom))
                     .whenComplete((replies, failure) -> {
+                        if (failure != null
+                                && Failures.unwrap(failure) instanceof UnreachableException lost
+                                && lost.droppedTheCall())
+                            attempts.forEach(attempt -> attempt.delivery().onLostBy(node));
                         for (int i = 0; i < attempts.size(); i++) {
                             settle(
                                     attempts.get(i),

@@ -7,14 +7,26 @@ import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its way to a primary, through as many attempts as it takes. Thread-safe. */
 final class Delivery {
+    /**
+     * A write may be what ended its primary's node, and must not go on to end every other. So many nodes may drop it and be
+     * replaced, which lets it through a double failover.
+     */
+    private static final int MAX_NODES_LOST = 2;
+    /** The same for a write with a document of this size, which is far likelier to be the cause. */
+    private static final int MAX_NODES_LOST_IF_LARGE = 1;
+
+    private static final long LARGE_BYTES = 1 << 20;
+
     private final String index;
     private final ShardId shard;
     private final ShardRequest request;
@@ -22,6 +34,7 @@ final class Delivery {
     private final long createdMillis;
     private final CompletableFuture<ShardReply> reply = new CompletableFuture<>();
 
+    private final Set<String> lostBy = new LinkedHashSet<>();
     private @Nullable Attempt latest;
     private boolean awaitingReply;
     private boolean inDoubt;
@@ -89,7 +102,9 @@ final class Delivery {
                 inDoubt = true;
                 lastProblem = "node [" + latest.node() + "] lost it before it answered";
             }
-            if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
+            if (node != null && !lostBy.contains(node) && mayEndNodes()) {
+                lastProblem = "nodes " + lostBy + " each went away while they had it, so it is sent to no other";
+            } else if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
                 awaitingReply = true;
                 long waitedMillis = latest == null ? 0 : patience.clock().millis() - createdMillis;
                 latest = new Attempt(
@@ -102,6 +117,17 @@ final class Delivery {
         }
         giveUp();
         return null;
+    }
+
+    /** The node's connection broke while it had an attempt. */
+    synchronized void onLostBy(String node) {
+        lostBy.add(node);
+    }
+
+    private boolean mayEndNodes() {
+        if (lostBy.isEmpty() || !(request instanceof ShardRequest.Writes writes)) return false;
+        boolean large = writes.operations().stream().anyMatch(operation -> operation.costBytes() > LARGE_BYTES);
+        return lostBy.size() > (large ? MAX_NODES_LOST_IF_LARGE : MAX_NODES_LOST);
     }
 
     /** Takes an attempt's reply, and says whether to try again. */

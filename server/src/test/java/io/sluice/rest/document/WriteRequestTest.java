@@ -6,6 +6,9 @@ import io.sluice.json.RawJson;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,5 +29,16 @@ class WriteRequestTest {
                     .extracting("status")
                     .isEqualTo(503);
         else assertThat(update.error()).isNull();
+    }
+
+    @Test
+    void aFirstWriteWhoseRoutingKeyCannotBeIndexedCreatesNoIndex() {
+        WriteRequest write = new WriteRequest(WriteRequest.Verb.INDEX);
+        write.set("_index", "items");
+        write.set("routing", "é".repeat(Checks.MAX_ROUTING_BYTES / 2 + 1));
+        write.finish(RawJson.of("{}"));
+        assertThat(new FirstWrites("items", List.of(write)).create(_ -> new CompletableFuture<>()))
+                .isCompletedExceptionally();
+        assertThat(write.error()).hasMessageContaining("[routing] must be no longer");
     }
 }

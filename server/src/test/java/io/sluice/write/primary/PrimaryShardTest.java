@@ -243,4 +243,19 @@ class PrimaryShardTest {
         rig.pass(Receipts.KEEP_SENDER_MILLIS);
         assertThat(rig.publish().writerState()).hasSize(11);
     }
+
+    @Test
+    void aWriteWhoseNewFieldIsRefusedLeavesLaterWritesToItsIdAsTheyWouldBeAlone() {
+        rig.write(index("shirt", "{}"));
+        assertThat(rig.write(
+                        index("shoe", "{'size':42}"), update("shirt", "{'size':'XL'}"), update("shirt", "{'off':10}")))
+                .containsExactly("CREATED v1 s1 t1", "failed 400", "UPDATED v2 s2 t1");
+        assertThat(rig.write(
+                        index("rope", "{'length':5}"),
+                        index("skirt", "{'length':'midi'}"),
+                        update("skirt", "{'length':70,'lining':true}")))
+                .containsExactly("CREATED v1 s3 t1", "failed 400", "missing");
+        assertThat(rig.catalog.index().mappings().path("properties").has("lining"))
+                .isFalse();
+    }
 }

@@ -104,6 +104,24 @@ class WriteMemoryTest {
         assertThat(rig.get("a")).isEqualTo("v1 s0 t1 {'t':'lamp'}");
     }
 
+    @Test
+    void writesAfterARefusalAddNoField() {
+        try (MemoryClaim others = rig.budget.open()) {
+            others.add(210 << 20);
+            assertThat(rig.write(index("a", "{'t':'" + noise(60_000) + "'}"), index("b", "{'more':1}")))
+                    .containsExactly("failed 429", "failed 429");
+        }
+        assertThat(rig.catalog.index().mappings().path("properties").has("more"))
+                .isFalse();
+    }
+
+    @Test
+    void theTreeOfAPointIsCounted() {
+        rig.catalog.replaceMappings("{\"properties\": {\"p\": {\"type\": \"geo_point\"}}}");
+        assertThat(rig.write(index("a", "{'p':[" + "[],".repeat(1_600_000) + "[]]}")))
+                .containsExactly("failed 413");
+    }
+
     private Operation[] texts(int count, Supplier<String> text) {
         return IntStream.range(0, count)
                 .mapToObj(n -> index("d" + n, "{'t':'" + text.get() + "'}"))

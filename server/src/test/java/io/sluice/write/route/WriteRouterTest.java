@@ -57,6 +57,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A router and the primaries of two nodes, joined by a network that the test controls. */
 @Timeout(60)
@@ -385,5 +387,30 @@ class WriteRouterTest {
                 .last()
                 .isEqualTo("failed 429");
         assertThat(calls).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 2, true", "10, 3, false", "2000000, 1, true", "2000000, 2, false"})
+    void aWriteIsNotSentToNodeAfterNodeThatDropsIt(int length, int dropping, boolean saved) throws Exception {
+        List<String> path = Stream.concat(
+                        Stream.of("dead"),
+                        Stream.concat(Stream.of("x", "y", "z").limit(dropping), Stream.of("a")))
+                .toList();
+        for (int i = 0; i < path.size() - 1; i++) {
+            String next = path.get(i + 1);
+            var refused = new UnreachableException("closed", false);
+            var failure = i == 0 ? refused : refused.afterSending();
+            AtomicInteger attempts = new AtomicInteger();
+            handlers.put(path.get(i), (_, _) -> {
+                // A failover comes after the router has seen the connection break.
+                if (attempts.incrementAndGet() == 2) assign(next);
+                return CompletableFuture.failedFuture(failure);
+            });
+        }
+        assign("dead");
+        var write = send(Refresh.NO, WriteRouter.MAX_WAIT, index("x", "{'t':'" + "x ".repeat(length / 2) + "'}"));
+        if (saved) assertThat(write.join().getFirst()).isInstanceOf(Outcome.Written.class);
+        else assertThat(reason(write)).contains("may have been saved", "sent to no other");
+        assertThat(link.records).hasSize(saved ? 1 : 0);
     }
 }
