@@ -28,7 +28,7 @@ record GraphPhrase(QueryScope scope, String field, int expansions) {
         tokens.reset();
         var graph = new GraphTokenStreamFiniteStrings(tokens);
         int[] joints = graph.articulationPoints();
-        List<SpanQuery> stretches = new ArrayList<>();
+        SpanNearQuery.Builder stretches = SpanNearQuery.newOrderedNearQuery(field);
         for (int i = 0; i <= joints.length; i++) {
             int start = i == 0 ? 0 : joints[i - 1];
             boolean last = i == joints.length;
@@ -39,14 +39,28 @@ record GraphPhrase(QueryScope scope, String field, int expansions) {
             } else {
                 for (Term term : graph.getTerms(field, start)) alternatives.add(word(term, last));
             }
-            stretches.add(
+            int gap = i == 0
+                    ? 0
+                    : gapBefore(
+                            graph.getFiniteStrings(start, last ? -1 : joints[i]).next());
+            if (gap > 0) stretches.addGap(gap);
+            stretches.addClause(
                     alternatives.size() == 1
                             ? alternatives.getFirst()
                             : new SpanOrQuery(alternatives.toArray(SpanQuery[]::new)));
         }
-        return stretches.size() == 1
-                ? stretches.getFirst()
-                : new SpanNearQuery(stretches.toArray(SpanQuery[]::new), 0, true);
+        return simplest(stretches.build());
+    }
+
+    /** How many stop words were taken out just before the path. */
+    private static int gapBefore(TokenStream path) throws IOException {
+        return path.incrementToken()
+                ? path.getAttribute(PositionIncrementAttribute.class).getPositionIncrement() - 1
+                : 0;
+    }
+
+    private static SpanQuery simplest(SpanNearQuery near) {
+        return near.getClauses().length == 1 ? near.getClauses()[0] : near;
     }
 
     private SpanQuery path(TokenStream tokens, boolean endsPhrase) throws IOException {
@@ -61,9 +75,8 @@ record GraphPhrase(QueryScope scope, String field, int expansions) {
             }
             pending = new Term(field, bytes.getBytesRef());
         }
-        SpanNearQuery near = words.addClause(word(Objects.requireNonNull(pending), endsPhrase))
-                .build();
-        return near.getClauses().length == 1 ? near.getClauses()[0] : near;
+        return simplest(words.addClause(word(Objects.requireNonNull(pending), endsPhrase))
+                .build());
     }
 
     private SpanQuery word(Term term, boolean endsPhrase) {

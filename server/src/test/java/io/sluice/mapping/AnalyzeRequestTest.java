@@ -19,6 +19,8 @@ class AnalyzeRequestTest {
             {'text': 'a&b', 'char_filter': {'type': 'mapping', 'mappings': ['& => _and_']}, 'tokenizer': 'letter'} | a@0 and@1 b@2
             {'text': 'sofa 4', 'tokenizer': {'type': 'edge_ngram', 'max_gram': 2, 'token_chars': ['letter']}} | s@0 so@1
             {'text': 'TV', 'tokenizer': 'standard', 'filter': ['lowercase', {'type': 'synonym_graph', 'synonyms': ['Tv => Flat Screen']}]} | flat@0 screen@1
+            {'text': 'tv', 'tokenizer': 'standard', 'filter': {'type': 'synonym', 'lenient': true, 'synonyms': ['tv, & => telly, !']}} | telly@0
+            {'text': 'cafe', 'tokenizer': 'standard', 'filter': [{'type': 'asciifolding', 'preserve_original': true}, {'type': 'synonym', 'synonyms': ['café => bar']}]} | bar@0
             {'text': 'sofa', 'tokenizer': 'standard', 'filter': 'edge_ngram'}                         | s@0
             {'text': 'sofa', 'tokenizer': 'standard', 'filter': {'type': 'edge_ngram'}}               | s@0 so@0
             {'text': 'the new sofa', 'tokenizer': 'standard', 'filter': {'type': 'stop', 'stopwords': 'the, new'}} | sofa@2

@@ -149,6 +149,21 @@ class QueryCompilerTest {
                 .containsEntry("d1", 0.5f);
     }
 
+    @ParameterizedTest
+    @CsvSource({"map of ny, d0 d1", "map ny, d2", "ny of the map, d3", "new york of the map, d3", "ny map, d4"})
+    void aPhraseWithSynonymsKeepsTheGapsOfItsStopWords(String phrase, String ids) throws IOException {
+        Schema schema = Schema.of(json("""
+                {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['ny, new york']}},
+                 'analyzer': {'default': {'type': 'stop'}, 'default_search': {'tokenizer': 'standard', 'filter': ['same', 'stop']}}}}"""), json("{'properties': {'title': {'type': 'text'}}}"));
+        var index = new MemoryIndex(
+                schema,
+                Stream.of("map of ny", "map of new york", "map ny", "ny of the map", "ny map")
+                        .map(title -> json("{'title': '" + title + "'}"))
+                        .toList());
+        assertThat(index.search(json("{'match_phrase': {'title': '" + phrase + "'}}")))
+                .containsOnlyKeys(ids.split(" ", -1));
+    }
+
     @Test
     void oversizedQueriesAreRefused() {
         assertThatThrownBy(() -> INDEX.compile(json("{'match': {'title': '" + "a ".repeat(1025) + "'}}")))

@@ -124,6 +124,12 @@ class AnswerShapeTest {
     }
 
     @Test
+    void aBooleansSortValueMayComeBackAsText() {
+        assertThat(SearchRig.ids(client.search("", "{'sort':'sold','search_after':['0']}")))
+                .containsExactly("0", "3");
+    }
+
+    @Test
     void anExplanationComesToTheScore() {
         JsonNode hit = client.search("q=title:shoe&explain=true", "").at("/hits/hits/0");
         assertThat(hit.at("/_explanation/value")).isEqualTo(hit.path("_score"));

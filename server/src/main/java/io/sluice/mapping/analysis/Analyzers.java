@@ -142,7 +142,10 @@ public final class Analyzers {
     }
 
     private Chain.Filter filter(JsonNode reference, Chain before) {
-        return step("filter", reference, options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff));
+        return step(
+                "filter",
+                SynonymRules.mark(reference.deepCopy()),
+                options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff));
     }
 
     private JsonNode definition(String section, JsonNode reference) {

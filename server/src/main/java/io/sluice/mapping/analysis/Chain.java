@@ -60,6 +60,19 @@ record Chain(
                 traits);
     }
 
+    /** An entry of a rule must come out as one run of words, so no step keeps a word beside what it folds it to. */
+    Chain forSynonymRules() {
+        return new Chain(
+                charFilters,
+                tokenizer,
+                withoutSynonyms().filters.stream()
+                        .map(filter -> filter.kind() == Kind.NORMALIZING
+                                ? new Filter(filter.kind(), filter.normalize(), filter.normalize(), filter.traits())
+                                : filter)
+                        .toList(),
+                traits);
+    }
+
     Analyzer toAnalyzer() {
         return new Built(true);
     }

@@ -4,13 +4,10 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Chain.Filter;
 import io.sluice.mapping.analysis.Chain.Kind;
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
-import java.text.ParseException;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.StopFilter;
@@ -38,7 +35,6 @@ import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.NGramTokenFilter;
 import org.apache.lucene.analysis.reverse.ReverseStringFilter;
 import org.apache.lucene.analysis.shingle.ShingleFilter;
-import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
@@ -201,22 +197,7 @@ final class TokenFilters {
             throw options.error("does not support [synonyms_path]; list them in [synonyms]");
         options.require("synonyms");
         options.onlyDefault("format", "solr");
-        boolean expand = options.flag("expand", true);
-        boolean lenient = options.flag("lenient", false);
-        SynonymMap map;
-        try (Analyzer analyzer = before.withoutSynonyms().toAnalyzer()) {
-            var parser = new SolrSynonymParser(true, expand, analyzer);
-            for (String rule : options.texts("synonyms")) {
-                try {
-                    parser.parse(new StringReader(rule));
-                } catch (ParseException e) {
-                    if (!lenient) throw options.error("cannot use the rule [" + rule + "]: " + e.getCause());
-                }
-            }
-            map = parser.build();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        SynonymMap map = SynonymRules.read(options, before);
         if (map.fst == null) return other(UnaryOperator.identity());
         UnaryOperator<TokenStream> wrap =
                 in -> graph ? new SynonymGraphFilter(in, map, false) : new SynonymFilter(in, map, false);

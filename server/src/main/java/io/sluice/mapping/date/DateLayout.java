@@ -7,6 +7,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -14,6 +15,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.IsoFields;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalField;
 import java.time.temporal.TemporalQueries;
@@ -200,10 +202,28 @@ sealed interface DateLayout {
                         .with(week, fields.get(week))
                         .with(ChronoField.DAY_OF_WEEK, get(fields, ChronoField.DAY_OF_WEEK, 1));
             }
-            if (fields.isSupported(ChronoField.DAY_OF_YEAR))
-                return LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
+            if (fields.isSupported(ChronoField.DAY_OF_YEAR)) return ofYearDay(year, fields);
             return LocalDate.of(
-                    year, get(fields, ChronoField.MONTH_OF_YEAR, 1), get(fields, ChronoField.DAY_OF_MONTH, 1));
+                    year,
+                    get(fields, ChronoField.MONTH_OF_YEAR, firstMonth(fields)),
+                    get(fields, ChronoField.DAY_OF_MONTH, 1));
+        }
+
+        /** DD is the day of the year, but is often written for dd. A day that the month does not have stays one of the year. */
+        private static LocalDate ofYearDay(int year, TemporalAccessor fields) {
+            int day = fields.get(ChronoField.DAY_OF_YEAR);
+            long month = fields.isSupported(ChronoField.MONTH_OF_YEAR) ? fields.getLong(ChronoField.MONTH_OF_YEAR) : 0;
+            return ChronoField.MONTH_OF_YEAR.range().isValidValue(month)
+                            && YearMonth.of(year, (int) month).isValidDay(day)
+                    ? LocalDate.of(year, (int) month, day)
+                    : LocalDate.ofYearDay(year, day);
+        }
+
+        /** Of the quarter, if there is one. */
+        private static int firstMonth(TemporalAccessor fields) {
+            long quarter =
+                    fields.isSupported(IsoFields.QUARTER_OF_YEAR) ? fields.getLong(IsoFields.QUARTER_OF_YEAR) : 1;
+            return IsoFields.QUARTER_OF_YEAR.range().isValidValue(quarter) ? 3 * (int) quarter - 2 : 1;
         }
 
         private static int get(TemporalAccessor fields, TemporalField field, int fallback) {

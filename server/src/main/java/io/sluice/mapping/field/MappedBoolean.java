@@ -75,6 +75,9 @@ final class MappedBoolean extends MappedField {
             @Override
             public long docValue(JsonNode value, LongSupplier nowMillis) {
                 if (value.isNumber()) return value.longValue();
+                // Some clients send a hit's sort values back as text.
+                if (value.asText().matches("-?\\d{1,19}"))
+                    return Values.read(MappedBoolean.this, () -> Long.parseLong(value.asText()));
                 return Values.read(MappedBoolean.this, () -> MappedBoolean.parse(value.asText())) ? 1 : 0;
             }
 

@@ -11,6 +11,11 @@ class DateFormatTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             YYYY-MM-dd,                       2024-03-15,               2024-03-15T00:00:00Z
+            YYYY-MM-DD,                       2020-03-05,               2020-03-05T00:00:00Z
+            yyyy-MM-DD HH:mm,                 2020-12-31 10:11,         2020-12-31T10:11:00Z
+            YYYY-MM-DD,                       2020-03-65,               2020-03-05T00:00:00Z
+            yyyy-DDD,                         2020-005,                 2020-01-05T00:00:00Z
+            yyyy-QQ,                          2020-03,                  2020-07-01T00:00:00Z
             YYYY-ww,                          2024-10,                  2024-03-04T00:00:00Z
             YYYY-ww,                          2021-01,                  2021-01-04T00:00:00Z
             YYYY-ww-e,                        2024-10-3,                2024-03-06T00:00:00Z

@@ -10,6 +10,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.SynonymRules;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
     static IndexSettings of(IndexMetadata index) {
         SortedMap<String, JsonNode> values = new TreeMap<>();
         flatten("", index.settings(), values);
+        values.keySet().removeIf(name -> name.endsWith("." + SynonymRules.MARK));
         values.put(Setting.SHARDS, new TextNode(String.valueOf(index.shards())));
         values.put(Setting.REPLICAS, new TextNode(String.valueOf(index.replicas())));
         return new IndexSettings(values);
@@ -115,6 +117,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         long refreshMillis = TimeValues.parse(Setting.REFRESH, valueOrDefault(Setting.REFRESH))
                 .toMillis();
         ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
+        SynonymRules.mark(index.settings(), rest);
         ObjectNode mappings = Schema.of(rest, index.mappings()).mappings();
         return new IndexMetadata(
                 index.name(),
