@@ -1,33 +1,42 @@
 package io.sluice.mapping;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
-import io.sluice.error.SluiceException;
 import io.sluice.mapping.field.IndexRules;
 import java.lang.ref.SoftReference;
+import java.util.AbstractList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The compiled schema of each index's current definition, for those that this node has worked on. Any thread may call it. */
 public final class Schemas {
     private static final long BYTES_PER_FIELD = 800;
-    private static final int FEW_INDICES = 8;
 
     private record Compiled(Definition definition, Schema schema) {}
 
     private final Supplier<Catalog> catalog;
-    private final long maxFieldsAtOnce;
+    private final FieldsInUse inUse;
     /** Those of hundreds of wide indices must give way when the heap runs short. */
     private final ConcurrentMap<String, SoftReference<Compiled>> byUuid = new ConcurrentHashMap<>();
+
+    /** Those of replaced definitions that something still holds, as a scroll does. */
+    private final Cache<Definition, Schema> replaced = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakKeys()
+            .softValues()
+            .build();
 
     public Schemas(CatalogService catalog) {
         this(catalog::current, Runtime.getRuntime().maxMemory());
@@ -35,7 +44,7 @@ public final class Schemas {
 
     Schemas(Supplier<Catalog> catalog, long heapBytes) {
         this.catalog = catalog;
-        this.maxFieldsAtOnce = heapBytes / 3 / BYTES_PER_FIELD;
+        this.inUse = new FieldsInUse(heapBytes / 3 / BYTES_PER_FIELD);
     }
 
     /** The schema of exactly this version of an index. */
@@ -43,33 +52,52 @@ public final class Schemas {
         return of(index.uuid(), index.definition());
     }
 
-    /** Throws a 413 unless the heap can hold the schemas of the indices that these items belong to, all at once. */
-    public <T> void requireRoom(List<T> items, Function<T, String> indexUuid) {
-        if (items.size() <= FEW_INDICES) return;
-        Catalog known = catalog.get();
-        List<IndexMetadata> indices = items.stream()
-                .map(indexUuid)
-                .distinct()
-                .flatMap(uuid -> Stream.ofNullable(known.byUuid(uuid)))
-                .toList();
-        long fields =
-                indices.stream().mapToLong(index -> index.definition().width()).sum();
-        if (indices.size() <= FEW_INDICES || fields <= maxFieldsAtOnce) return;
-        throw new SluiceException(
-                413,
-                "content_too_long_exception",
-                "this request needs the mappings of " + indices.size()
-                        + " indices on one node, with about " + fields + " fields, and that node's heap has room for "
-                        + maxFieldsAtOnce
-                        + ". Name fewer indices.");
+    /**
+     * Counts the schemas of the indices that these items belong to as in use, until the result is run, once. Throws a 413 if the heap
+     * cannot hold them all at once, and a 429 if not beside those of other requests.
+     */
+    public <T> Runnable reserve(List<T> items, Function<T, String> indexUuid) {
+        return inUse.add(widths(items, indexUuid));
     }
 
-    /** Only the current definition is kept. An older one is rarely asked for, and a newer one may never be stored. */
+    /** Throws that 413, for a request that uses them one after another. */
+    public <T> void requireRoom(List<T> items, Function<T, String> indexUuid) {
+        inUse.requireRoomAlone(widths(items, indexUuid));
+    }
+
+    private <T> Map<String, Integer> widths(List<T> items, Function<T, String> indexUuid) {
+        Catalog known = catalog.get();
+        Map<String, Integer> widths = new HashMap<>(2);
+        for (T item : items) {
+            IndexMetadata index = known.byUuid(indexUuid.apply(item));
+            if (index != null) widths.put(index.uuid(), index.definition().width());
+        }
+        return widths;
+    }
+
+    /** Their schemas, as a list that keeps none of them alive. */
+    public List<Schema> ofEach(List<IndexMetadata> indices) {
+        return new AbstractList<>() {
+            @Override
+            public Schema get(int position) {
+                return of(indices.get(position));
+            }
+
+            @Override
+            public int size() {
+                return indices.size();
+            }
+        };
+    }
+
+    /** One that is newer than the catalog's is not kept, since it may never be stored. */
     public Schema of(String indexUuid, Definition definition) {
         Compiled known = ifKept(byUuid.get(indexUuid));
         if (known != null && known.definition().equals(definition)) return known.schema();
         Catalog current = catalog.get();
         IndexMetadata index = current.byUuid(indexUuid);
+        if (index != null && index.mappingVersion() > definition.id().version())
+            return replaced.get(definition, _ -> compile(definition, known).schema());
         if (index == null || !index.definition().equals(definition))
             return compile(definition, known).schema();
         byUuid.keySet().removeIf(uuid -> current.byUuid(uuid) == null);

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.error.SluiceException;
-import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.ValueFormat;
@@ -12,6 +11,7 @@ import io.sluice.source.SourcePaths;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,30 +36,34 @@ public record ShownField(MappedField field, @Nullable ValueFormat format) {
 
     /** The values that a source has for it, as they were indexed. */
     public List<JsonNode> inSource(Schema schema, JsonNode source) {
-
-        if (field instanceof MappedGeoPoint places)
-            return places.inSource(source).stream()
-                    .<JsonNode>map(GeoPoint::toGeoJson)
-                    .toList();
         List<JsonNode> values = new ArrayList<>();
-        for (String text : indexedTexts(schema.sourcePaths(field).stream(), source)) {
-            // As text, since a date's format may count in seconds, and a number is taken for milliseconds.
-            JsonNode value = TextNode.valueOf(text);
-            try {
-                values.add(
-                        format == null
-                                ? value
-                                : ofDocValue(field.format(null, null).docValue(value, System::currentTimeMillis)));
-            } catch (SluiceException malformed) {
-                // The mapping ignores such values, or it came after the document. Either way the field lacks this one.
-            }
-        }
+        forEachInSource(schema, source, values::add);
         return values;
     }
 
-    private List<String> indexedTexts(Stream<String> paths, JsonNode source) {
-        return paths.flatMap(path -> SourcePaths.valuesAndNulls(source, List.of(path)))
+    /** The same one at a time, for a caller that counts their memory. */
+    public void forEachInSource(Schema schema, JsonNode source, Consumer<JsonNode> action) {
+        if (field instanceof MappedGeoPoint places) {
+            places.inSource(source).forEach(place -> action.accept(place.toGeoJson()));
+            return;
+        }
+        schema.sourcePaths(field).stream()
+                .flatMap(path -> SourcePaths.valuesAndNulls(source, List.of(path)))
                 .flatMap(value -> Stream.ofNullable(field.indexedText(value)))
-                .toList();
+                .flatMap(text -> Stream.ofNullable(ofText(text)))
+                .forEachOrdered(action);
+    }
+
+    private @Nullable JsonNode ofText(String text) {
+        // As text, since a date's format may count in seconds, and a number is taken for milliseconds.
+        JsonNode value = TextNode.valueOf(text);
+        try {
+            return format == null
+                    ? value
+                    : ofDocValue(field.format(null, null).docValue(value, System::currentTimeMillis));
+        } catch (SluiceException malformed) {
+            // The mapping ignores such values, or it came after the document. Either way the field lacks this one.
+            return null;
+        }
     }
 }

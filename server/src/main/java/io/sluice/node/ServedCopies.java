@@ -12,9 +12,18 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Gives searches the copies that replication keeps, each with its proof. */
-record ServedCopies(Fibers fibers, Replication replication) implements LocalCopies {
-    private static final long LONGEST_WAIT_MILLIS = 60_000;
+final class ServedCopies implements LocalCopies {
     private static final long POLL_MILLIS = 100;
+
+    private final Fibers fibers;
+    private final Replication replication;
+    private final SeqNoWaits waits;
+
+    ServedCopies(Fibers fibers, Replication replication) {
+        this.fibers = fibers;
+        this.replication = replication;
+        this.waits = new SeqNoWaits(fibers, this::awaitPast);
+    }
 
     @Override
     public @Nullable ProvenView acquire(ShardId shard) {
@@ -34,15 +43,16 @@ record ServedCopies(Fibers fibers, Replication replication) implements LocalCopi
 
     @Override
     public CompletableFuture<Void> awaitSeqNo(ShardId shard, long seqNo) {
-        CompletableFuture<Void> reached = new CompletableFuture<>();
-        fibers.start(() -> {
-            long deadline = fibers.millis() + LONGEST_WAIT_MILLIS;
-            while (!reached.isDone() && fibers.millis() < deadline) {
-                Copy copy = replication.copy(shard);
-                if (copy == null) fibers.sleep(POLL_MILLIS);
-                else if (copy.awaitSeqNo(seqNo, POLL_MILLIS)) reached.complete(null);
-            }
-        });
-        return reached;
+        return waits.add(shard, seqNo);
+    }
+
+    private long awaitPast(ShardId shard, long seqNo) {
+        Copy copy = replication.copy(shard);
+        if (copy == null) {
+            fibers.sleep(POLL_MILLIS);
+            return -1;
+        }
+        copy.awaitSeqNo(seqNo + 1, POLL_MILLIS);
+        return copy.appliedSeqNo();
     }
 }

@@ -1,7 +1,12 @@
 package io.sluice.query;
 
 import io.sluice.error.SluiceException;
+import java.io.IOException;
 import java.util.function.LongConsumer;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the automata that patterns compile into. A pattern of twenty characters can take megabytes, so the size of a request
@@ -20,6 +25,8 @@ public final class Automatons {
     private static final double MAX_EFFORT = 40_000;
 
     private static final ScopedValue<double[]> EFFORT = ScopedValue.newInstance();
+
+    private static final int TERMS_BETWEEN_CHECKS = 16;
 
     private Automatons() {}
 
@@ -41,6 +48,24 @@ public final class Automatons {
     public static <T, E extends Exception> T counting(LongConsumer listener, ScopedValue.CallableOp<T, E> work)
             throws E {
         return ScopedValue.where(LISTENER, listener).call(work);
+    }
+
+    /** Lets the listener stop the work, before a step that takes long and keeps nothing. */
+    static void checkIn() {
+        count(0);
+    }
+
+    /** A pattern may be tried on every term of a segment before any document is collected. */
+    static TermsEnum checkingIn(TermsEnum matches) {
+        return new FilterLeafReader.FilterTermsEnum(matches) {
+            private int terms;
+
+            @Override
+            public @Nullable BytesRef next() throws IOException {
+                if (terms++ % TERMS_BETWEEN_CHECKS == 0) checkIn();
+                return super.next();
+            }
+        };
     }
 
     public static void count(long bytes) {

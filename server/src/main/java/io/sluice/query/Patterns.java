@@ -2,17 +2,21 @@ package io.sluice.query;
 
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.WildcardQuery;
+import org.apache.lucene.util.AttributeSource;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
@@ -29,7 +33,12 @@ final class Patterns {
 
     static Query prefix(MappedField field, String prefix) {
         MappedTerms terms = terms(field, "prefix");
-        return new PrefixQuery(term(terms, prefix), terms.rewriteMethod());
+        return new PrefixQuery(term(terms, prefix), terms.rewriteMethod()) {
+            @Override
+            protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
+                return Automatons.checkingIn(super.getTermsEnum(all, attributes));
+            }
+        };
     }
 
     static Query wildcard(MappedField field, String pattern, boolean ignoreCase) {
@@ -41,7 +50,7 @@ final class Patterns {
                 .results()
                 .filter(part -> part.group().equals("*"))
                 .count());
-        if (!ignoreCase) return new WildcardQuery(term, WORK_LIMIT, terms.rewriteMethod());
+        if (!ignoreCase) return matching(term, WildcardQuery.toAutomaton(term, WORK_LIMIT), terms);
         List<Automaton> parts = new ArrayList<>(List.of(Automata.makeEmptyString()));
         WILDCARD_PART
                 .matcher(normalized)
@@ -56,8 +65,21 @@ final class Patterns {
                                 Automata.makeCaseInsensitiveString(
                                         part.group().substring(part.group(1) == null ? 1 : 0));
                         }));
-        return new AutomatonQuery(
-                term, Operations.determinize(Operations.concatenate(parts), WORK_LIMIT), false, terms.rewriteMethod());
+        return matching(term, Operations.determinize(Operations.concatenate(parts), WORK_LIMIT), terms);
+    }
+
+    private static Query matching(Term pattern, Automaton automaton, MappedTerms terms) {
+        return new AutomatonQuery(pattern, automaton, false, terms.rewriteMethod()) {
+            @Override
+            protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
+                return Automatons.checkingIn(super.getTermsEnum(all, attributes));
+            }
+
+            @Override
+            public String toString(String field) {
+                return (getField().equals(field) ? "" : getField() + ":") + pattern.text();
+            }
+        };
     }
 
     static Query fuzzy(MappedField field, String value, Fuzziness fuzziness) {

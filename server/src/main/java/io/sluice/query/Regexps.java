@@ -3,10 +3,14 @@ package io.sluice.query;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
+import java.io.IOException;
 import java.util.Locale;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.RegexpQuery;
+import org.apache.lucene.util.AttributeSource;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +38,12 @@ public final class Regexps {
                 matching,
                 RegexpQuery.DEFAULT_PROVIDER,
                 Operations.DEFAULT_DETERMINIZE_WORK_LIMIT,
-                terms.rewriteMethod());
+                terms.rewriteMethod()) {
+            @Override
+            protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
+                return Automatons.checkingIn(super.getTermsEnum(all, attributes));
+            }
+        };
     }
 
     /** One that is malformed, or too large to be made into an automaton, is an {@link IllegalArgumentException}. */

@@ -7,6 +7,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
@@ -17,6 +18,8 @@ import org.apache.lucene.util.automaton.ByteRunAutomaton;
 /** The words, phrases and patterns that a query looks for, in query types that Lucene's highlighter knows. */
 public final class WantedText extends QueryVisitor {
     private final Set<Query> parts = new LinkedHashSet<>();
+
+    private long fuzzyBytes;
 
     private WantedText() {}
 
@@ -45,7 +48,13 @@ public final class WantedText extends QueryVisitor {
 
     @Override
     public void consumeTermsMatching(Query query, String field, Supplier<ByteRunAutomaton> automaton) {
-        parts.add(query);
+        // A search builds the automata of its fuzzy words one at a time, but a highlighter keeps them all.
+        if (!parts.add(query) || !(query instanceof FuzzyQuery)) return;
+        long bytes = automaton.get().ramBytesUsed();
+        Automatons.count(bytes);
+        fuzzyBytes += bytes;
+        if (fuzzyBytes > Automatons.MAX_BYTES)
+            throw QueryScope.failure("its fuzzy words are too many or too long to highlight");
     }
 
     @Override

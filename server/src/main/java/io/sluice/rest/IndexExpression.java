@@ -6,6 +6,8 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.source.Wildcards;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +34,17 @@ public record IndexExpression(
 
     public static final IndexExpression EVERYTHING = lenient(List.of());
 
+    /** Each is compared with every index and alias. */
+    private static final int MAX_PATTERNS = 1_000;
+
     public IndexExpression {
+        if (parts.size() > MAX_PATTERNS
+                && parts.stream()
+                                .filter(part -> Wildcards.isPattern(part) || part.startsWith("-"))
+                                .count()
+                        > MAX_PATTERNS)
+            throw SluiceException.illegalArgument(
+                    "a request may name its indices with at most " + MAX_PATTERNS + " wildcards and exclusions");
         parts = parts.isEmpty() || parts.equals(List.of("_all")) ? List.of("*") : List.copyOf(parts);
     }
 
@@ -118,7 +130,8 @@ public record IndexExpression(
     }
 
     private List<IndexTarget> targets(Catalog catalog, boolean throughAliases) {
-        List<Way> taken = new ArrayList<>();
+        // Parts may overlap, and each way is kept once.
+        Map<List<String>, Way> taken = new LinkedHashMap<>();
         boolean wildcardSeen = false;
         for (String part : parts) {
             if (part.startsWith("_")) {
@@ -147,17 +160,19 @@ public record IndexExpression(
             if (matches.isEmpty() && !excludes && !(wildcard ? allowNoIndices : ignoreUnavailable)) {
                 throw SluiceException.indexNotFound(name);
             }
-            if (excludes) exclude(matches, wildcard, taken);
-            else taken.addAll(matches);
+            if (excludes) exclude(matches, wildcard, taken.values());
+            else
+                matches.forEach(
+                        way -> taken.putIfAbsent(List.of(way.name(), way.index().name()), way));
         }
         SortedMap<String, IndexTarget> found = new TreeMap<>();
-        for (Way way : taken) found.merge(way.index().name(), way.target(), IndexTarget::union);
+        for (Way way : taken.values()) found.merge(way.index().name(), way.target(), IndexTarget::union);
         if (found.isEmpty() && !allowNoIndices) throw SluiceException.indexNotFound(String.join(",", parts));
         return List.copyOf(found.values());
     }
 
     /** As in OpenSearch, an alias's own name takes away only that alias, and its indices may still be reached in other ways. */
-    private static void exclude(List<Way> matches, boolean wildcard, List<Way> taken) {
+    private static void exclude(List<Way> matches, boolean wildcard, Collection<Way> taken) {
         Set<String> names = matches.stream()
                 .map(match -> wildcard ? match.index().name() : match.name())
                 .collect(Collectors.toSet());

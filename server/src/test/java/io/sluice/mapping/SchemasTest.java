@@ -46,6 +46,26 @@ final class SchemasTest {
         assertThatThrownBy(() -> schemas.requireRoom(uuids, uuid -> uuid)).hasMessageContaining("11 indices");
     }
 
+    @Test
+    void requestsAtOnceShareTheRoomForFields() {
+        List<String> uuids =
+                IntStream.range(0, 20).mapToObj(number -> "u" + number).toList();
+        for (String uuid : uuids) catalog = catalog.with(second.copy(uuid, uuid, 0));
+        Runnable one = schemas.reserve(uuids.subList(0, 10), uuid -> uuid);
+        Runnable same = schemas.reserve(uuids.subList(0, 10), uuid -> uuid);
+        schemas.reserve(List.of("u19"), uuid -> uuid).run();
+        one.run();
+        assertThatThrownBy(() -> schemas.reserve(uuids.subList(10, 20), uuid -> uuid))
+                .hasMessageContaining("Send this one again");
+        same.run();
+        schemas.reserve(uuids.subList(10, 20), uuid -> uuid).run();
+    }
+
+    @Test
+    void aReplacedDefinitionThatIsStillHeldIsCompiledOnce() {
+        assertThat(schemas.of(first)).isSameAs(schemas.of(first));
+    }
+
     private IndexMetadata with(String field) {
         ObjectNode mappings = Json.object();
         mappings.putObject("properties").putObject(field).put("type", "text");

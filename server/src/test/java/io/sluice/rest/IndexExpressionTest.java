@@ -2,13 +2,16 @@ package io.sluice.rest;
 
 import static io.sluice.compare.Dice.json;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,5 +38,14 @@ class IndexExpressionTest {
                         .map(target -> target.index().name() + target.searchRouting(List.of()))
                         .collect(Collectors.joining(" ")))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void overlappingPatternsReachAnIndexOnceByEachAlias() {
+        assertThat(IndexExpression.of(Collections.nCopies(1_000, "shop-*")).targets(CATALOG))
+                .extracting(target -> target.aliases().size())
+                .containsExactly(2, 1);
+        assertThatThrownBy(() -> IndexExpression.of(Collections.nCopies(1_001, "*")))
+                .hasMessageContaining("at most 1000 wildcards");
     }
 }

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -310,6 +312,52 @@ class FanOutTest {
         rig.node("p").request("delete_pit", "", "{'pit_id':['" + id + "']}");
         assertFails(client.request("search", "", body), 404, "search_context_missing_exception");
         rig.awaitNoOpenView();
+    }
+
+    @Test
+    void aSearchUnderWhichTwoNodesEndedGoesToNoThird() {
+        Executor later = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
+        gate(
+                QUERY,
+                () -> CompletableFuture.runAsync(
+                        () -> {
+                            throw new UnreachableException("the connection closed", false);
+                        },
+                        later),
+                "a1",
+                "a2");
+        assertFails(client.request("search", "preference=_shards:0|shopper", ""), 503, "a1 failed", "a2 failed");
+        assertThat(rig.node("p").received).doesNotContain(QUERY);
+    }
+
+    @Test
+    void aPartialSearchGivesUpOnASilentNodeWhileItsOtherPartsAreFresh() {
+        gate("search/", CompletableFuture::new, "b1");
+        JsonNode answer = client.search("preference=_only_nodes:a1,b1&allow_partial_search_results=true", "");
+        assertThat(answer.at("/_shards/successful").asInt()).isEqualTo(2);
+        assertThat(answer.at("/_shards/failures").toString()).contains("b1 is silent");
+    }
+
+    @Test
+    void aSearchThatWaitsForASilentNodeFindsACopyThatComesLater() {
+        gate("search/", CompletableFuture::new, "b1");
+        rig.node("b2").loading = true;
+        CompletableFuture<RestResponse> waiting =
+                client.send("search", "preference=_shards:1|_only_nodes:b1,b2&checkpoints=true", "");
+        eventually(() -> assertThat(rig.node("b2")
+                        .meters
+                        .counter("sluice.search.refusals", "cause", "not_ready")
+                        .count())
+                .isPositive());
+        rig.node("b2").loading = false;
+        assertThat(RigNode.leave(waiting).findValuesAsText("node")).containsExactly("b2");
+    }
+
+    @Test
+    void aBadValueFailsOnlyItsOwnSearchOfAnMsearch() {
+        JsonNode answer = client.request("msearch", "", "{}\n{}\n{}\n{'aggs':{'top':{'top_hits':{'size':101}}}}\n");
+        assertThat(answer.path("responses").findValuesAsText("status")).containsExactly("200", "400");
+        assertFails(client.request("msearch", "", "{}\n{}\n{}\n{'no_such':1}\n"), 400, "no_such");
     }
 
     @Test

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The format of a number field. The extreme longs, which sorts use for a missing value, are a decimal's infinities. */
 final class NumberFormat implements ValueFormat {
+    /** As for a date. Every value that is shown repeats it. */
+    private static final int MAX_PATTERN_LENGTH = 1_000;
+
     private final MappedNumber field;
     private final @Nullable DecimalFormat pattern;
     private final LongFunction<JsonNode> decoder;
@@ -25,6 +28,9 @@ final class NumberFormat implements ValueFormat {
             LongFunction<JsonNode> decoder,
             ToLongFunction<String> encoder) {
         if (timeZone != null) throw SluiceException.illegalArgument(field + " does not support custom time zones");
+        if (pattern != null && pattern.length() > MAX_PATTERN_LENGTH)
+            throw SluiceException.illegalArgument(
+                    "the [format] for " + field + " has more than " + MAX_PATTERN_LENGTH + " characters");
         this.field = field;
         this.decoder = decoder;
         this.encoder = encoder;

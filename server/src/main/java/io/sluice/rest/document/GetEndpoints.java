@@ -87,6 +87,7 @@ final class GetEndpoints {
     }
 
     private static List<GetRequest> parse(RestRequest request) {
+        GetRequest defaults = new GetRequest(request);
         List<GetRequest> gets = new ArrayList<>();
         request.json().forEachEntry((key, entries) -> {
             if (!entries.isArray() || !(key.equals("docs") || key.equals("ids"))) {
@@ -97,7 +98,7 @@ final class GetEndpoints {
             for (JsonNode entry : entries) {
                 // An entry's error is written twice, the second time as its own root cause.
                 request.memory().add(DocumentRequest.MEMORY_BYTES + DocumentRequest.ANSWER_BYTES);
-                GetRequest get = new GetRequest(request);
+                GetRequest get = new GetRequest(defaults);
                 if (key.equals("ids")) get.set("_id", entry);
                 else if (entry.isObject()) entry.forEachEntry(get::set);
                 else throw SluiceException.illegalArgument("docs array element should include an object");

@@ -39,6 +39,15 @@ final class GetRequest extends DocumentRequest {
         Checks.versionType(request.param("version_type", "internal"));
     }
 
+    /** An entry of a multi-get. It shares the URL's lists, which may be long. */
+    GetRequest(GetRequest defaults) {
+        index = defaults.index;
+        routing = defaults.routing;
+        sourceFilter = defaults.sourceFilter;
+        realtime = defaults.realtime;
+        storedFields = defaults.storedFields;
+    }
+
     /** Sets an option by its name in an entry of a multi-get. */
     void set(String name, JsonNode value) {
         if (value.isNull()) return;

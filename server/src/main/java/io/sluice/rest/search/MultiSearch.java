@@ -37,7 +37,7 @@ final class MultiSearch {
     private static final byte[] STATUS_OK = ",\"status\":200}".getBytes(StandardCharsets.UTF_8);
 
     /** A search, and where this round gets its answer from. */
-    private record Item(RetriedSearch search, Supplier<CompletableFuture<Answer>> source) {}
+    private record Item(CompletableFuture<RetriedSearch> search, Supplier<CompletableFuture<Answer>> source) {}
 
     private final List<Item> items;
     private final int atOnce;
@@ -63,7 +63,7 @@ final class MultiSearch {
         int atOnce = Math.min(MAX_AT_ONCE, request.integer("max_concurrent_searches", MAX_AT_ONCE));
         if (atOnce < 1) throw SluiceException.illegalArgument("[max_concurrent_searches] must be positive");
         List<Item> items = MultiSearchLines.parse(searches, request).stream()
-                .map(search -> new Item(search, search::answer))
+                .map(search -> new Item(search, () -> Cancellable.then(search, RetriedSearch::answer)))
                 .toList();
         return new MultiSearch(items, atOnce, started, request.memory()).run();
     }
@@ -143,11 +143,12 @@ final class MultiSearch {
         List<Item> again = new ArrayList<>();
         boolean anyOutdated = false;
         for (int i = 0; i < items.size(); i++) {
-            RetriedSearch search = items.get(i).search();
+            CompletableFuture<RetriedSearch> search = items.get(i).search();
             CompletableFuture<Answer> answer = answers.get(i);
             SluiceException tooOld = limits.containsKey(i) ? limits.get(i).passed() : null;
             anyOutdated |= tooOld != null;
-            again.add(new Item(search, () -> tooOld == null ? answer : search.insteadOf(answer.join(), tooOld)));
+            again.add(new Item(
+                    search, () -> tooOld == null ? answer : search.join().insteadOf(answer.join(), tooOld)));
         }
         return anyOutdated ? new MultiSearch(again, atOnce, started, memory).run() : null;
     }

@@ -13,20 +13,23 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** Reads the body of an {@code _msearch}. A malformed line fails the whole request. */
+/** Reads the body of an {@code _msearch}. A malformed line or an unknown key fails the whole request, and a bad value only its search. */
 final class MultiSearchLines {
     private static final int MAX_SEARCHES = 1_000;
 
+    private static final String SYNTAX_ERROR = "parsing_exception";
+
     private MultiSearchLines() {}
 
-    static List<RetriedSearch> parse(Searches searches, RestRequest request) {
+    static List<CompletableFuture<RetriedSearch>> parse(Searches searches, RestRequest request) {
         SearchBody.requireSmall(request.requiredBody());
         Deque<String> lines = new String(request.body(), StandardCharsets.UTF_8)
                 .lines()
                 .collect(Collectors.toCollection(ArrayDeque::new));
-        List<RetriedSearch> items = new ArrayList<>();
+        List<CompletableFuture<RetriedSearch>> items = new ArrayList<>();
         while (!lines.isEmpty()) {
             String header = lines.remove();
             while (!lines.isEmpty() && lines.element().isBlank()) lines.remove();
@@ -42,10 +45,19 @@ final class MultiSearchLines {
                     lines.remove().getBytes(StandardCharsets.UTF_8),
                     request.memory(),
                     request.user()));
-            items.add(searches.of(parameters, searches.body(parameters, false), false));
+            items.add(search(searches, parameters));
         }
         if (items.isEmpty()) throw SluiceException.invalid("no requests added");
         return items;
+    }
+
+    private static CompletableFuture<RetriedSearch> search(Searches searches, SearchParameters parameters) {
+        try {
+            return CompletableFuture.completedFuture(searches.of(parameters, searches.body(parameters, false), false));
+        } catch (SluiceException e) {
+            if (e.status() != 400 || e.type().equals(SYNTAX_ERROR)) throw e;
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /** Whether the next line is a header. An empty object may be either, and is one if the lines then pair up. */

@@ -161,13 +161,13 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
 
     private boolean isMixed(SearchRequest request, List<ShardRef> shards) {
         if (request.searchAfter().isEmpty()) return false;
-        List<Schema> schemas = shards.stream()
-                .map(shard -> shard.index().uuid())
-                .distinct()
-                .map(resolver.cached()::byUuid)
-                .filter(Objects::nonNull)
-                .map(service.schemas()::of)
-                .toList();
+        List<Schema> schemas = service.schemas()
+                .ofEach(shards.stream()
+                        .map(shard -> shard.index().uuid())
+                        .distinct()
+                        .map(resolver.cached()::byUuid)
+                        .filter(Objects::nonNull)
+                        .toList());
         return SortTypes.areMixed(request, schemas)
                 || (schemas.size() > 1 && shards.stream().anyMatch(this::holdsAnOldMapping));
     }

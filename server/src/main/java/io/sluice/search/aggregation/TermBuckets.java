@@ -41,6 +41,11 @@ class TermBuckets {
         });
     }
 
+    /** For a key whose text the workspace has been charged for. */
+    final void bucketOfChargedKey(Object key) {
+        buckets.computeIfAbsent(key, _ -> children.newBucket(workspace));
+    }
+
     final void count(SegmentColumns.Terms packed, Batch batch, KeywordColumn column, Predicate<Object> wanted) {
         countsFor(packed.dictionary(), column, wanted, batch.size()).count(packed.column(), batch);
     }

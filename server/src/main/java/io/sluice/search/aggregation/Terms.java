@@ -155,7 +155,9 @@ final class Terms implements Aggregation {
         Set<Object> keys = scope.workspace().knownKeys(this);
         for (LeafReaderContext segment : scope.searcher().getLeafContexts()) {
             column.forEachKey(segment, key -> {
-                if (wanted.test(key) && keys.add(key)) scope.workspace().charge(Workspace.BYTES_PER_BUCKET);
+                if (wanted.test(key) && keys.add(key))
+                    scope.workspace()
+                            .charge(Workspace.BYTES_PER_BUCKET + (key instanceof String text ? text.length() : 0));
             });
         }
     }
@@ -205,7 +207,7 @@ final class Terms implements Aggregation {
                     order.leader() == BucketOrder.Leader.MOST_DOCUMENTS && !filtered && minCount > 0 && leastCount <= 1;
             int shown = whole ? size : nodeSize;
             long rest = settle(mostDocumentsWin ? shown : Integer.MAX_VALUE);
-            if (minCount == 0) workspace.knownKeys(Terms.this).forEach(this::bucket);
+            if (minCount == 0) workspace.knownKeys(Terms.this).forEach(this::bucketOfChargedKey);
             List<Map.Entry<Object, Bucket>> top = order.top(buckets, shown, leastCount);
             Postponed.replay(postponed, top);
             postponed.clear();

@@ -76,6 +76,7 @@ final class TopHits implements Aggregation {
         private final Map<HitPicker, IntArrayList> listed = new HashMap<>();
         private final Map<Integer, HitPicker> byRank = new HashMap<>();
         private Matches best = Matches.NONE;
+        private long rankedBytes;
 
         Best(Workspace workspace) {
             this.workspace = workspace;
@@ -98,6 +99,9 @@ final class TopHits implements Aggregation {
             docs.clear();
             byRank.put(found.hits().getFirst().rank(), shard);
             best = Matches.merge(List.of(best, found), request);
+            long bytes = best.hits().stream().mapToLong(Hit::textBytes).sum();
+            workspace.charge(Math.max(0, bytes - rankedBytes));
+            rankedBytes = Math.max(bytes, rankedBytes);
         }
 
         @Override

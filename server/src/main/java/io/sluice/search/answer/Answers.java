@@ -48,14 +48,14 @@ public final class Answers {
         if (gathered.aggregations().isEmpty()) return List.of();
         schemas.requireRoom(gathered.sources(), source -> source.shard().index().uuid());
         Catalog known = catalog.current();
-        return gathered.sources().stream()
+        return schemas.ofEach(gathered.sources().stream()
                 .map(source -> source.shard().index())
                 .distinct()
                 .map(ref -> {
                     IndexMetadata index = known.byUuid(ref.uuid());
                     if (index == null) throw SluiceException.indexNotFound(ref.name());
-                    return schemas.of(index);
+                    return index;
                 })
-                .toList();
+                .toList());
     }
 }

@@ -18,6 +18,7 @@ import io.sluice.search.message.NodeAnswer.Cause;
 import io.sluice.search.message.NodeAnswer.Refusal;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.shard.Freshness;
+import io.sluice.transport.UnreachableException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,12 @@ import org.slf4j.LoggerFactory;
 final class Attempt implements Peers.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
 
+    /** A call that breaks sooner met a node that was ending anyway, as when a zone is lost. */
+    private static final long LEAST_NANOS_TO_END_A_NODE = 200_000_000;
+
+    /** The parts that other nodes have given must still be fresh when a search gives up on a silent one. */
+    private static final long PARTIAL_PATIENCE_NANOS = 3_000_000_000L;
+
     private final FanOut fanOut;
     private final Search search;
     private final Peers peers;
@@ -43,6 +50,7 @@ final class Attempt implements Peers.Listener {
     private final CompletableFuture<List<Part>> backup = new CompletableFuture<>();
     private final AtomicBoolean backupStarted = new AtomicBoolean();
     private final long sentNanos;
+    private CompletableFuture<List<Part>> latestBackup = backup;
     private int tier;
     private long longestWaitNanos;
     private boolean patient;
@@ -164,7 +172,7 @@ final class Attempt implements Peers.Listener {
             return;
         }
         List<Target> missed = missed(
-                status == 429 ? Why.BUSY : Why.REFUSED,
+                status == 429 ? Why.BUSY : endedMeanwhile(failure) ? Why.ENDED : Why.REFUSED,
                 (status == 429 ? "is " : "failed: ")
                         + (failure instanceof SluiceException ? failure.getMessage() : failure));
         // When every node is overloaded, trying each of them would multiply the load. But giving up wastes the
@@ -175,6 +183,12 @@ final class Attempt implements Peers.Listener {
                         && !(hasEqualCopies(missed) && peers.takeExtraCalls(1, round.calls() - 1))))
             result.complete(fanOut.failed(missed, purpose));
         else Cancellable.forward(startBackup(missed, purpose), result);
+    }
+
+    private boolean endedMeanwhile(Throwable failure) {
+        return failure instanceof UnreachableException closed
+                && !closed.timedOut()
+                && peers.now() - sentNanos >= LEAST_NANOS_TO_END_A_NODE;
     }
 
     @Override
@@ -189,6 +203,19 @@ final class Attempt implements Peers.Listener {
     public void silent() {
         if (purpose.role() != Role.HEDGE)
             race(startBackup(missed(Why.REFUSED, "is silent"), new Purpose(Role.BACKUP, result)));
+    }
+
+    /** A copy may have come since the backup found none, as when the shard has failed over. */
+    @Override
+    public void stillSilent() {
+        if (purpose.role() == Role.HEDGE || !latestBackup.isDone()) return;
+        List<Target> again = missed(Why.REFUSED, "is silent").stream()
+                .map(Target::afterAWhile)
+                .toList();
+        latestBackup = fanOut.cover(again, new Purpose(Role.BACKUP, result));
+        if (search.allowPartial() && peers.now() - sentNanos >= PARTIAL_PATIENCE_NANOS)
+            Cancellable.forward(latestBackup, result);
+        else race(latestBackup);
     }
 
     @Override

@@ -66,7 +66,7 @@ public final class CopyChooser {
         }
         Layout layout = cluster.layout();
         Layout.Assignment assignment = layout.shards().get(shard.id());
-        if (assignment == null) return null;
+        if (assignment == null || target.isSuspect()) return null;
         Preference preference = search.preference();
         boolean sticky = preference.kind() == Preference.Kind.STICKY;
         boolean aggregates = !search.task().body().aggregations().isEmpty();

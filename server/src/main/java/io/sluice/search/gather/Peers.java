@@ -22,14 +22,18 @@ public final class Peers {
 
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
 
+    private static final long REMINDER_NANOS = 1_000_000_000;
     private static final long LATELY_NANOS = 2_000_000_000;
     private static final double WEIGHT_OF_LATEST_CALL = 1.0 / 64;
 
-    /** Told how a call is going, at most once each, on the ticking thread. */
+    /** Told how a call is going, on the ticking thread, and but for {@link #stillSilent} at most once each. */
     interface Listener {
         void slow();
 
         void silent();
+
+        /** Every second after that, while it lasts. */
+        default void stillSilent() {}
 
         void expired();
     }
@@ -165,6 +169,7 @@ public final class Peers {
         private final Listener listener;
         private boolean toldSlow;
         private boolean toldSilent;
+        private long toldSilentNanos;
 
         Call(Peer peer, Pace pace, long deadlineNanos, Listener listener) {
             this.peer = peer;
@@ -186,7 +191,11 @@ public final class Peers {
             if ((slow || waited > Peer.SILENCE_NANOS) && !peer.equals(self)) ping(peer, now - waited / 2, now);
             if (!toldSilent && peer.silent(now)) {
                 toldSilent = true;
+                toldSilentNanos = now;
                 listener.silent();
+            } else if (toldSilent && now - toldSilentNanos >= REMINDER_NANOS && peer.silent(now)) {
+                toldSilentNanos = now;
+                listener.stillSilent();
             } else if (!toldSlow && slow) {
                 toldSlow = true;
                 listener.slow();

@@ -16,9 +16,13 @@ import java.util.stream.Stream;
  * @param patient whether a copy was behind the token, so that from now on copies may wait for it
  */
 record Target(ShardRef shard, List<Miss> misses, Map<String, Long> declines, boolean patient) {
+    private static final int MAX_ENDED = 2;
+
     enum Why {
         NOT_READY,
         REFUSED,
+        /** Its node worked on the search for a while, and then its connection closed. */
+        ENDED,
         BUSY,
         TIMED_OUT
     }
@@ -44,6 +48,15 @@ record Target(ShardRef shard, List<Miss> misses, Map<String, Long> declines, boo
         return new Target(shard, misses, more, patient);
     }
 
+    /** Copies that were not ready may be asked again. */
+    Target afterAWhile() {
+        return new Target(
+                shard,
+                misses.stream().filter(miss -> miss.why() != Why.NOT_READY).toList(),
+                declines,
+                patient);
+    }
+
     Target madePatient() {
         return new Target(shard, misses, declines, true);
     }
@@ -59,9 +72,15 @@ record Target(ShardRef shard, List<Miss> misses, Map<String, Long> declines, boo
         return misses.stream().anyMatch(miss -> miss.why() == why);
     }
 
+    /** Whether the search itself may be what ends nodes, so that no further copy must get it. */
+    boolean isSuspect() {
+        return misses.size() >= MAX_ENDED
+                && misses.stream().filter(miss -> miss.why() == Why.ENDED).count() >= MAX_ENDED;
+    }
+
     /** Whether a moment may bring a copy, as when an index is new or a shard has just moved. An overload is not waited out. */
     boolean mayComeSoon() {
-        return misses.isEmpty() || (met(Why.NOT_READY) && !met(Why.BUSY) && !met(Why.TIMED_OUT));
+        return misses.isEmpty() || (met(Why.NOT_READY) && !met(Why.BUSY) && !met(Why.TIMED_OUT) && !isSuspect());
     }
 
     SluiceException failure(Preference preference) {

@@ -47,7 +47,12 @@ public record Hit(
     }
 
     public long memoryBytes() {
-        long bytes = memoryBytes(sortValues.size()) + json.length + textBytes(group);
+        return memoryBytes(sortValues.size()) + json.length + textBytes();
+    }
+
+    /** What the strings among its values take. */
+    public long textBytes() {
+        long bytes = textBytes(group);
         for (Object value : sortValues) bytes += textBytes(value);
         return bytes;
     }

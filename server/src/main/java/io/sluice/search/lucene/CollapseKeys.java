@@ -19,11 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class CollapseKeys extends GroupSelector<Object> {
     private final MappedField field;
     private final @Nullable ValueFormat decimals;
+    private final int groups;
+    private final GrowingHold memory;
     private SortedSetDocValues keywords = DocValues.emptySortedSet();
     private SortedNumericDocValues numbers = DocValues.emptySortedNumeric();
     private @Nullable Object current;
+    private int longestKey;
+    private long countedCharacters;
 
-    CollapseKeys(MappedField field) {
+    CollapseKeys(MappedField field, int groups, GrowingHold memory) {
+        this.groups = groups;
+        this.memory = memory;
         this.field = field;
         this.decimals = field.isDecimal() ? field.format(null, null) : null;
     }
@@ -64,7 +70,16 @@ final class CollapseKeys extends GroupSelector<Object> {
 
     @Override
     public @Nullable Object copyValue() {
+        if (current instanceof String key) count(key);
         return current;
+    }
+
+    /** The collector does not say which key a new one replaces, but it keeps no more than a page of them. */
+    private void count(String key) {
+        longestKey = Math.max(longestKey, key.length());
+        long kept = Math.min(countedCharacters + key.length(), (long) groups * longestKey);
+        memory.add(Character.BYTES * (kept - countedCharacters));
+        countedCharacters = kept;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -11,10 +12,9 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.search.request.HitContents;
 import io.sluice.search.request.HitContents.FieldPattern;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code fields} of a hit, from doc values and from its source. Threads share it. */
 final class HitFields {
+    /** In the tree, and written out in blocks that are then joined. */
+    private static final int BYTES_PER_VALUE = 100;
+
+    private static final int BYTES_PER_CHARACTER = 8;
+
     private final Schema schema;
     private final Map<String, ShownField> fromDocValues = new LinkedHashMap<>();
     private final Map<String, ShownField> fromSource = new LinkedHashMap<>();
@@ -54,27 +59,42 @@ final class HitFields {
     }
 
     /** The values by field name. A field that has none is left out. */
-    ObjectNode read(LeafReader segment, int doc, byte[] source) throws IOException {
+    ObjectNode read(LeafReader segment, int doc, byte[] source, GrowingHold memory) throws IOException {
         ObjectNode fields = Json.object();
-        for (ShownField wanted : fromDocValues.values()) put(fields, wanted, docValues(wanted, segment, doc));
+        for (ShownField wanted : fromDocValues.values()) {
+            ArrayNode values = fields.arrayNode();
+            forEachDocValue(wanted, segment, doc, value -> add(value, values, memory));
+            put(fields, wanted, values);
+        }
         if (needsSource()) {
             JsonNode tree = Json.parse(source);
-            for (ShownField wanted : fromSource.values()) put(fields, wanted, wanted.inSource(schema, tree));
+            for (ShownField wanted : fromSource.values()) {
+                ArrayNode values = fields.arrayNode();
+                wanted.forEachInSource(schema, tree, value -> add(value, values, memory));
+                put(fields, wanted, values);
+            }
         }
         return fields;
     }
 
-    private static void put(ObjectNode fields, ShownField wanted, List<JsonNode> values) {
-        if (!values.isEmpty()) fields.putArray(wanted.field().name()).addAll(values);
+    /** A format, or many fields of one source value, can make far more text than the document has. */
+    private static void add(JsonNode value, ArrayNode values, GrowingHold memory) {
+        long text = value.isTextual() ? value.textValue().length() : 0;
+        memory.add(BYTES_PER_VALUE * (1L + value.size()) + BYTES_PER_CHARACTER * text);
+        values.add(value);
     }
 
-    private static List<JsonNode> docValues(ShownField wanted, LeafReader segment, int doc) throws IOException {
-        List<JsonNode> values = new ArrayList<>();
+    private static void put(ObjectNode fields, ShownField wanted, ArrayNode values) {
+        if (!values.isEmpty()) fields.set(wanted.field().name(), values);
+    }
+
+    private static void forEachDocValue(ShownField wanted, LeafReader segment, int doc, Consumer<JsonNode> action)
+            throws IOException {
         if (wanted.field().docValues() == MappedField.DocValues.KEYWORD) {
             SortedSetDocValues keywords =
                     DocValues.getSortedSet(segment, wanted.field().name());
             for (int left = keywords.advanceExact(doc) ? keywords.docValueCount() : 0; left > 0; left--) {
-                values.add(
+                action.accept(
                         TextNode.valueOf(keywords.lookupOrd(keywords.nextOrd()).utf8ToString()));
             }
         } else {
@@ -82,9 +102,8 @@ final class HitFields {
                     DocValues.getSortedNumeric(segment, wanted.field().name());
             for (int left = numbers.advanceExact(doc) ? numbers.docValueCount() : 0; left > 0; left--) {
                 JsonNode value = wanted.ofDocValue(numbers.nextValue());
-                values.add(value.isFloat() ? DoubleNode.valueOf(value.doubleValue()) : value);
+                action.accept(value.isFloat() ? DoubleNode.valueOf(value.doubleValue()) : value);
             }
         }
-        return values;
     }
 }

@@ -176,7 +176,18 @@ final class HitFinder {
     }
 
     private TopDocsCollector<?> sorted(@Nullable FieldDoc last, int countLimit) {
-        return new TopFieldCollectorManager(sort(), request.window(), last, countLimit).newCollector();
+        Sort sort = new Sort(countedKeys(newHold()).toArray(SortField[]::new));
+        return new TopFieldCollectorManager(sort, request.window(), last, countLimit).newCollector();
+    }
+
+    private GrowingHold newHold() {
+        return new GrowingHold(group.shards.getFirst().pulse);
+    }
+
+    private List<SortField> countedKeys(GrowingHold memory) {
+        List<SortField> keys = new ArrayList<>(plan.sort.size() + 2);
+        for (SortColumn column : plan.sort) keys.add(CountedTexts.field(column, memory));
+        return keys;
     }
 
     private Sort sort() {
@@ -209,13 +220,15 @@ final class HitFinder {
     }
 
     private List<Hit> collapsed(MappedField field, IOConsumer<Collector> matches) throws IOException {
-        List<SortField> keys =
-                new ArrayList<>(plan.sort.stream().map(SortColumn::field).toList());
+        GrowingHold memory = newHold();
+        List<SortField> keys = countedKeys(memory);
         if (keys.isEmpty()) keys.add(SortField.FIELD_SCORE);
         // A group keeps only the sort values of its best document, so the document's number rides along as one.
         keys.add(SortField.FIELD_DOC);
         var collector = new FirstPassGroupingCollector<>(
-                new CollapseKeys(field), new Sort(keys.toArray(SortField[]::new)), request.window());
+                new CollapseKeys(field, request.window(), memory),
+                new Sort(keys.toArray(SortField[]::new)),
+                request.window());
         matches.accept(collector);
         List<Hit> hits = new ArrayList<>();
         for (SearchGroup<Object> found :

@@ -56,7 +56,8 @@ final class HitRenderer {
             throws IOException {
         StoredDocument document =
                 documents.read(hit.doc(), contents.source().enabled() || fields.needsSource() || highlighter != null);
-        if (document.source().length > LARGE_SOURCE_BYTES) pulse.holdBriefly(memoryFor(document.source()));
+        GrowingHold memory = new GrowingHold(pulse);
+        if (document.source().length > LARGE_SOURCE_BYTES) memory.add(memoryFor(document.source()));
         byte[] source = contents.source().enabled() ? contents.source().apply(document.source()) : Hit.NOT_FETCHED;
         JsonOutput out = new JsonOutput(source.length + 160);
         JsonGenerator json = out.json();
@@ -75,7 +76,7 @@ final class HitRenderer {
             out.raw(source);
         }
         LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(hit.doc(), reader.leaves()));
-        ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, document.source());
+        ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, document.source(), memory);
         if (!values.isEmpty()) json.writeObjectField("fields", values);
         if (highlighter != null) {
             ObjectNode fragments = highlighter.highlight(document.source(), pulse::beat);

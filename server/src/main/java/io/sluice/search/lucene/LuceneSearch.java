@@ -218,6 +218,7 @@ public final class LuceneSearch {
 
         Matches find(int countLimit) throws IOException {
             List<Matches> found = new ArrayList<>();
+            boolean hasValues = !request.sort().isEmpty() || request.collapse() != null;
             for (Plan plan : compiled.values()) {
                 for (List<ShardScanner> shards : groups(plan)) {
                     long docs = 0;
@@ -228,11 +229,16 @@ public final class LuceneSearch {
                     try (ShardGroup group = new ShardGroup(shards)) {
                         found.add(new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit));
                     }
+                    // Every group's hits are kept until they are merged.
+                    if (hasValues)
+                        pulse.hold(found.getLast().hits().stream()
+                                .mapToLong(Hit::textBytes)
+                                .sum());
                 }
             }
             Matches best = Matches.merge(found, request);
-            // Their sort values may be long strings, and are encoded too.
-            if (!request.sort().isEmpty() || request.collapse() != null) pulse.hold(3 * best.memoryBytes());
+            // Their sort values are encoded too.
+            if (hasValues) pulse.hold(2 * best.memoryBytes());
             return best;
         }
 

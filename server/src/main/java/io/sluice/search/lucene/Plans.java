@@ -25,6 +25,8 @@ final class Plans {
     Plans(long maxBytes) {
         this.cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
+                // Those of many wide indices must give way with their schemas when the heap runs short.
+                .softValues()
                 .expireAfterWrite(UNUSED)
                 .maximumWeight(maxBytes)
                 .weigher((Key key, Plan plan) -> (int) Math.min(

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,10 @@ final class HeldViews {
     private final PinnedBytes pinned = new PinnedBytes();
     private final PinnedDefinitions definitions = new PinnedDefinitions();
     private final long limitBytes;
+    private final BooleanSupplier mappingsAreScarce;
 
-    HeldViews(long limitBytes) {
+    HeldViews(long limitBytes, BooleanSupplier mappingsAreScarce) {
+        this.mappingsAreScarce = mappingsAreScarce;
         this.limitBytes = limitBytes;
     }
 
@@ -75,6 +78,7 @@ final class HeldViews {
             throw SluiceException.rejected("scrolls and points in time keep " + (bytes >> 20)
                     + " MB of this node's memory, which is their limit. Delete those that are finished.");
         }
+        if (lease != null && !pinned.has(shard, key.checkpoint())) requireMappings(lease);
         held = leases.computeIfAbsent(effective.id(), _ -> new Held(lease != null));
         held.extend(effective.keepAliveMillis());
         held.views.put(key, new Kept(view.retain(), index));
@@ -83,6 +87,15 @@ final class HeldViews {
             definitions.add(index);
         }
         return index;
+    }
+
+    /** One lease is always allowed, so that any index can be exported. */
+    private void requireMappings(Lease lease) {
+        if (!mappingsAreScarce.getAsBoolean()) return;
+        if (leases.entrySet().stream()
+                .anyMatch(other -> other.getValue().counted && !other.getKey().equals(lease.id())))
+            throw SluiceException.rejected("this node is short of memory mappings, and scrolls and points in time keep"
+                    + " old files mapped. Delete those that are finished, or raise vm.max_map_count and restart it.");
     }
 
     /** A view that {@link #hold} kept, which the caller releases. A 404 if it has expired. */

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -75,7 +76,7 @@ public final class LocalSearcher implements ShardSearcher {
         this.catalog = catalog;
         this.schemas = schemas;
         this.lanes = lanes;
-        this.held = new HeldViews(memory.views());
+        this.held = new HeldViews(memory.views(), MemoryMappings.ofThisProcess()::areScarce);
         this.lucene = new LuceneSearch(memory);
         this.results = new Results(memory.results(), meters);
         for (Cause cause : Cause.values())
@@ -91,13 +92,17 @@ public final class LocalSearcher implements ShardSearcher {
         CompletableFuture<?> ready =
                 query.patient() ? Cancellable.then(mappings(query), _ -> tokens(query)) : mappings(query);
         return Cancellable.then(ready, _ -> {
-            TakenViews taken = new TakenViews();
+            TakenViews taken = roomFor(query.shards());
             try {
                 return answer(query, taken, arrivedNanos);
             } finally {
                 taken.release();
             }
         });
+    }
+
+    private TakenViews roomFor(List<ShardRef> shards) {
+        return new TakenViews(schemas.reserve(shards, shard -> shard.index().uuid()));
     }
 
     /** The gatherer may know a field that this node does not, and a search must not take that field for unmapped. */
@@ -112,18 +117,35 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     private CompletableFuture<Void> tokens(NodeQuery query) {
-        CompletableFuture<?>[] waits = query.shards().stream()
-                .filter(shard -> shard.minSeqNo() >= 0)
-                .map(shard -> copies.awaitSeqNo(shard.id(), shard.minSeqNo()))
-                .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture<Void> all =
-                CompletableFuture.allOf(waits).orTimeout(TOKEN_WAIT_MILLIS, TimeUnit.MILLISECONDS);
-        for (CompletableFuture<?> wait : waits) Cancellable.cancelWhenDone(all, wait);
-        return all.exceptionally(_ -> null);
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        awaitTokens(query.shards().iterator(), over);
+        return over.completeOnTimeout(null, TOKEN_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** It waits for one shard at a time, so that a search of many costs one wait. */
+    private void awaitTokens(Iterator<ShardRef> shards, CompletableFuture<Void> over) {
+        while (shards.hasNext() && !over.isDone()) {
+            ShardRef shard = shards.next();
+            if (hasToken(shard)) continue;
+            CompletableFuture<Void> wait = copies.awaitSeqNo(shard.id(), shard.minSeqNo());
+            if (wait.isDone()) continue;
+            Cancellable.cancelWhenDone(over, wait);
+            var _ = wait.thenRun(() -> awaitTokens(shards, over));
+            return;
+        }
+        over.complete(null);
+    }
+
+    private boolean hasToken(ShardRef shard) {
+        if (shard.minSeqNo() < 0) return true;
+        LocalCopies.ProvenView proven = copies.acquire(shard.id());
+        if (proven == null) return false;
+        try (ShardView view = proven.view()) {
+            return view.maxSeqNo() >= shard.minSeqNo();
+        }
     }
 
     private CompletableFuture<NodeAnswer> answer(NodeQuery query, TakenViews taken, long arrivedNanos) {
-        schemas.requireRoom(query.shards(), shard -> shard.index().uuid());
         Task task = query.task();
         List<Refusal> refusals = new ArrayList<>();
         for (ShardRef shard : query.shards()) {
@@ -213,7 +235,11 @@ public final class LocalSearcher implements ShardSearcher {
 
     @Override
     public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
-        TakenViews taken = new TakenViews();
+        return Cancellable.then(
+                CompletableFuture.completedFuture(fetch.shards()), shards -> fetch(fetch, roomFor(shards)));
+    }
+
+    private CompletableFuture<List<byte[]>> fetch(NodeFetch fetch, TakenViews taken) {
         try {
             fetch.shards().forEach(shard -> take(fetch.task(), shard, taken));
             Lane lane = fetch.hits().size() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
@@ -223,8 +249,6 @@ public final class LocalSearcher implements ShardSearcher {
                     pulse -> lucene.fetch(fetch.task(), taken.open, fetch.hits(), pulse).stream()
                             .map(Hit::json)
                             .toList());
-        } catch (SluiceException e) {
-            return CompletableFuture.failedFuture(e);
         } finally {
             taken.release();
         }

@@ -10,6 +10,7 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The views that one call has taken, in the order of their ranks. One thread adds them, before any other sees it. */
 final class TakenViews {
@@ -20,6 +21,14 @@ final class TakenViews {
     final List<CheckpointId> checkpoints = new ArrayList<>();
     final List<Results.Shard> named = new ArrayList<>();
     private final List<Taken> all = new ArrayList<>();
+
+    private final AtomicInteger users = new AtomicInteger(1);
+    private final Runnable releaseSchemas;
+
+    /** @param releaseSchemas is run when the last user lets go */
+    TakenViews(Runnable releaseSchemas) {
+        this.releaseSchemas = releaseSchemas;
+    }
 
     void add(ShardRef ref, SharedView view, IndexMetadata index, Freshness freshness, OpenShard shard) {
         ids.add(ref.id());
@@ -45,10 +54,12 @@ final class TakenViews {
     }
 
     void retain() {
-        for (Taken shard : all) shard.view.retain();
+        users.incrementAndGet();
     }
 
     void release() {
+        if (users.decrementAndGet() > 0) return;
+        releaseSchemas.run();
         for (Taken shard : all) shard.view.release();
     }
 

@@ -23,7 +23,8 @@ final class HeldViewsTest {
 
     private static final IndexMetadata INDEX = new FakeCatalog(1, "{}").index();
 
-    private final HeldViews held = new HeldViews(100_000);
+    private boolean mappingsAreScarce;
+    private final HeldViews held = new HeldViews(100_000, () -> mappingsAreScarce);
 
     @Test
     void viewsOfAChangingShardAreRefusedAtTheLimitUntilSomeEnd(@TempDir Path folder) throws IOException {
@@ -49,6 +50,24 @@ final class HeldViewsTest {
             for (int lease = 1; lease < leases; lease++) held.release("later" + lease);
             held.closeExpired(_ -> true);
             assertThat(tryHold(shard, "last")).isTrue();
+            held.closeExpired(_ -> false);
+        }
+    }
+
+    @Test
+    void aNodeThatIsShortOfMappingsHoldsNoFurtherCheckpoint(@TempDir Path folder) throws IOException {
+        try (IndexResources resources = new IndexResources();
+                RigShard shard = new RigShard(folder, resources, Schema.of(Json.object(), Json.object()))) {
+            shard.put("first", "{}");
+            shard.publish();
+            mappingsAreScarce = true;
+            assertThat(tryHold(shard, "only")).isTrue();
+            assertThat(tryHold(shard, "same checkpoint")).isTrue();
+            shard.put("second", "{}");
+            shard.publish();
+            assertThat(tryHold(shard, "later checkpoint")).isFalse();
+            mappingsAreScarce = false;
+            assertThat(tryHold(shard, "later checkpoint")).isTrue();
             held.closeExpired(_ -> false);
         }
     }

@@ -1,0 +1,23 @@
+package io.sluice.search.lucene;
+
+/** Counts memory that one step of a search takes bit by bit, and that is free or counted otherwise once the step ends. */
+final class GrowingHold {
+    private static final int STEP_BYTES = 64 << 10;
+
+    private final Pulse pulse;
+    private long bytes;
+    private long heldBytes;
+
+    GrowingHold(Pulse pulse) {
+        this.pulse = pulse;
+    }
+
+    /** Throws if the node has no room, or the search is over. */
+    void add(long more) {
+        bytes += more;
+        if (bytes - heldBytes < STEP_BYTES) return;
+        pulse.beat();
+        pulse.holdBriefly(bytes);
+        heldBytes = bytes;
+    }
+}

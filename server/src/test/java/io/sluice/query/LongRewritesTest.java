@@ -1,0 +1,48 @@
+package io.sluice.query;
+
+import static io.sluice.write.Operations.json;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Work on a query's terms comes before any document is collected, and must be open to a timeout too. */
+class LongRewritesTest {
+    private static final int CLAUSES = 40;
+
+    private final MemoryIndex index = new MemoryIndex(
+            Schema.of(Json.object(), (ObjectNode) Json.parse(json("{'properties':{'sku':{'type':'keyword'}}}"))),
+            List.of(Json.object().put("sku", "lamp")));
+
+    private static JsonNode anyOf(String type, String value) {
+        return Json.parse(json(IntStream.range(0, CLAUSES)
+                .mapToObj(n -> "{'" + type + "':{'sku':'" + n + value + "'}}")
+                .collect(Collectors.joining(",", "{'bool':{'should':[", "]}}"))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"fuzzy,lamps", "wildcard,*a", "regexp,.*a", "prefix,a"})
+    void eachClauseChecksInAfterItWasCompiled(String type, String value) throws IOException {
+        AtomicInteger checks = new AtomicInteger();
+        Automatons.counting(bytes -> checks.addAndGet(bytes == 0 ? 1 : 0), () -> index.search(anyOf(type, value)));
+        assertThat(checks).hasValueGreaterThanOrEqualTo(CLAUSES);
+    }
+
+    @Test
+    void aHighlighterCountsItsFuzzyWords() {
+        WantedText.of(index.compile(anyOf("fuzzy", "lampshades")));
+        assertThatThrownBy(() -> WantedText.of(index.compile(anyOf("fuzzy", "abcdefghij".repeat(90)))))
+                .hasMessageContaining("to highlight");
+    }
+}
