@@ -8,7 +8,8 @@ and again at each start.
 **Cause.** Each field keeps its full name, in the schema and in every open segment, and nothing limited that.
 
 **Fix.** A new field's full name has at most 2,048 characters, and a mapping may grow to 8 Mi characters, full names included. Both are checked on the
-JSON before it is compiled, for documents, templates and `PUT _mapping` alike. What is stored already is exempt.
+JSON before it is compiled, for documents, templates and `PUT _mapping` alike. What is stored already is exempt, but a node
+does not compile a mapping, or open a segment, whose names take over a sixteenth of its heap. That index fails alone, and can be deleted.
 
 **Cost.** One walk over the mapping for each change to it.
 

@@ -3,6 +3,7 @@ package io.sluice.index;
 import io.sluice.capacity.LowPriority;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
+import io.sluice.index.reader.SegmentMemory;
 import io.sluice.index.writer.MergeLanes;
 import java.time.Duration;
 import java.util.Set;
@@ -29,22 +30,37 @@ public final class IndexResources implements AutoCloseable {
     private final ExecutorService releaser;
     private final ExecutorService pager = Executors.newSingleThreadExecutor(daemons("page-in"));
     private final DiskRoom room = new DiskRoom();
+    private final SegmentMemory segmentMemory;
     private final Set<FileAudit> audits = ConcurrentHashMap.newKeySet();
 
     public IndexResources() {
         this(Limits.standard());
     }
 
+    /** As if the heap had that size. */
+    public IndexResources(long heapBytes) {
+        this(Limits.standard(), heapBytes);
+    }
+
     /** Merges and releases run on these threads, as a simulation needs. */
     public IndexResources(ThreadFactory threads) {
-        this(Limits.standard(), merge -> threads.newThread(merge).start(), threads);
+        this(
+                Limits.standard(),
+                merge -> threads.newThread(merge).start(),
+                threads,
+                Runtime.getRuntime().maxMemory());
     }
 
     IndexResources(Limits limits) {
-        this(limits, LowPriority.threads("merge-"), daemons("index-release"));
+        this(limits, Runtime.getRuntime().maxMemory());
     }
 
-    private IndexResources(Limits limits, Executor mergeThreads, ThreadFactory releaseThreads) {
+    private IndexResources(Limits limits, long heapBytes) {
+        this(limits, LowPriority.threads("merge-"), daemons("index-release"), heapBytes);
+    }
+
+    private IndexResources(Limits limits, Executor mergeThreads, ThreadFactory releaseThreads, long heapBytes) {
+        this.segmentMemory = new SegmentMemory(heapBytes);
         this.releaser = new ThreadPoolExecutor(
                 2,
                 2,
@@ -78,6 +94,10 @@ public final class IndexResources implements AutoCloseable {
 
     Executor pager() {
         return pager;
+    }
+
+    public SegmentMemory segmentMemory() {
+        return segmentMemory;
     }
 
     public DiskRoom room() {

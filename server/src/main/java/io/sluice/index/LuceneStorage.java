@@ -57,7 +57,7 @@ public final class LuceneStorage implements ShardStorage {
         this.folder = new ShardFolder(path, resources.releaser());
         this.intake = new FileIntake(folder);
         this.audit = new FileAudit(folder, this::withdraw);
-        this.cores = new SegmentCores(folder);
+        this.cores = new SegmentCores(folder, resources.segmentMemory());
         this.views = new Views(reader -> release(List.of(reader)), audit::doubtAll);
     }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits what a mapping may become, before it is compiled. Each field keeps its full name, in the schema and in every segment, so
- * a short mapping can stand for a great deal of heap. What is stored already is never refused.
+ * a short mapping can stand for a great deal of heap. The limits spare what is stored already.
  */
 final class MappingSize {
     static final int MAX_NAME_LENGTH = 2_048;
@@ -25,6 +25,18 @@ final class MappingSize {
         requireNewNames(stored, next, "");
         long size = characters(next);
         if (size > MAX_CHARACTERS && size > characters(stored)) throw tooLarge();
+    }
+
+    /** A mapping from before these limits may not fit the heap. Its index then fails alone, and can be deleted. */
+    static void requireRoom(JsonNode stored, long heapBytes) {
+        long size = characters(stored);
+        if (size <= Math.max(MAX_CHARACTERS, heapBytes / 16)) return;
+        throw new SluiceException(
+                413,
+                "content_too_long_exception",
+                "the index's mapping has " + size
+                        + " characters with its fields' full names, which is too much for this"
+                        + " node's heap. Give it a larger one, or delete the index");
     }
 
     static SluiceException tooLarge() {
@@ -49,7 +61,7 @@ final class MappingSize {
     }
 
     /** Those of its text, and of every field's full name. */
-    static long characters(JsonNode mapping) {
+    private static long characters(JsonNode mapping) {
         return textOf(mapping) + prefixes(mapping, 0);
     }
 

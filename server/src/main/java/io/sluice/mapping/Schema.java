@@ -70,7 +70,9 @@ public final class Schema {
     }
 
     static Schema of(IndexRules rules, ObjectNode mappings) {
-        return new Schema(rules, new MappingMerger(rules.maxDepth(), false).merge(Json.object(), mappings));
+        ObjectNode expanded = new MappingMerger(rules.maxDepth(), false).merge(Json.object(), mappings);
+        MappingSize.requireRoom(expanded, Runtime.getRuntime().maxMemory());
+        return new Schema(rules, expanded);
     }
 
     /** The canonical mapping, for the catalog and for clients. It must not be changed. */

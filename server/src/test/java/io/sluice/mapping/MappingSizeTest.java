@@ -3,6 +3,7 @@ package io.sluice.mapping;
 import static io.sluice.compare.Dice.json;
 import static io.sluice.mapping.SchemaTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
@@ -56,6 +57,17 @@ class MappingSizeTest {
                 () -> parse(templated("{name}".repeat(10_000)), "{'" + HALF + "': 1}"),
                 "illegal_argument",
                 "mapping size");
+    }
+
+    @Test
+    void aStoredMappingThatCannotFitTheHeapIsNotCompiled() {
+        ObjectNode stored = Json.object();
+        ObjectNode inner = stored.putObject("properties");
+        for (int depth = 0; depth < 18; depth++)
+            inner = inner.putObject("n".repeat(49_000)).putObject("properties");
+        for (int n = 0; n < 950; n++) inner.putObject("f" + n).put("type", "long");
+        assertThatThrownBy(() -> MappingSize.requireRoom(stored, 1L << 30)).hasMessageContaining("delete the index");
+        MappingSize.requireRoom(stored, 16L << 30);
     }
 
     private static Schema templated(String note) {

@@ -25,6 +25,9 @@ import org.apache.lucene.store.IndexOutput;
 record Contents(Map<String, Part> parts, byte[] unpacked) {
     private static final Set<String> DESCRIPTIONS = Set.of("si", "fnm", "dvm", "kdm", "nvm", "tmd", "psm");
     private static final int LEVEL = 1;
+    /** Only a mapping from before names were limited can pass it. Opening a segment takes a few times as much. */
+    private static final long MAX_BYTES =
+            Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 16);
     /** The two lengths, their checksum, and Lucene's footer. */
     private static final int AFTER_BYTES = 3 * Integer.BYTES + CodecUtil.footerLength();
 
@@ -38,6 +41,10 @@ record Contents(Map<String, Part> parts, byte[] unpacked) {
         int length = in.readInt();
         if (in.readInt() != checkOf(packedLength, length))
             throw new CorruptIndexException("the end of the file is damaged", in);
+        if (length > MAX_BYTES) {
+            throw new IOException("the names of the segment's fields take " + (length >> 20)
+                    + " MB, which is too much for this node's heap. Give it a larger one, or delete the index");
+        }
         byte[] packed = new byte[packedLength];
         in.seek(end - packedLength);
         in.readBytes(packed, 0, packedLength);

@@ -1,10 +1,12 @@
 package io.sluice.index.codec;
 
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.CompoundDirectory;
@@ -21,12 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class OneFile extends CompoundDirectory {
     private final String segment;
     private final IndexInput file;
-    private final Contents contents;
+    private final Map<String, Contents.Part> parts;
+    /** They are read while the segment is being opened, and would be a quarter of its heap for as long as it lives. */
+    private WeakReference<byte[]> descriptions;
 
     private OneFile(String segment, IndexInput file, Contents contents) {
         this.segment = segment;
         this.file = file;
-        this.contents = contents;
+        this.parts = contents.parts();
+        this.descriptions = new WeakReference<>(contents.unpacked());
     }
 
     /** Null for a segment that is in one of Lucene's own forms. */
@@ -54,8 +59,16 @@ final class OneFile extends CompoundDirectory {
         }
     }
 
+    private synchronized byte[] descriptions() throws IOException {
+        byte[] unpacked = descriptions.get();
+        if (unpacked != null) return unpacked;
+        unpacked = Contents.readFrom(file.clone()).unpacked();
+        descriptions = new WeakReference<>(unpacked);
+        return unpacked;
+    }
+
     private Contents.Part find(String name) throws NoSuchFileException {
-        Contents.Part part = contents.parts().get(IndexFileNames.stripSegmentName(name));
+        Contents.Part part = parts.get(IndexFileNames.stripSegmentName(name));
         if (part == null) throw new NoSuchFileException(name + " in " + file);
         return part;
     }
@@ -64,7 +77,7 @@ final class OneFile extends CompoundDirectory {
     public IndexInput openInput(String name, IOContext context) throws IOException {
         Contents.Part part = find(name);
         if (!part.isDescription()) return file.slice(name, part.start(), part.length(), context);
-        ByteBuffer bytes = ByteBuffer.wrap(contents.unpacked())
+        ByteBuffer bytes = ByteBuffer.wrap(descriptions())
                 .slice((int) part.start(), (int) part.length())
                 .order(ByteOrder.LITTLE_ENDIAN);
         return new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(bytes)), name);
@@ -77,10 +90,7 @@ final class OneFile extends CompoundDirectory {
 
     @Override
     public String[] listAll() {
-        return contents.parts().keySet().stream()
-                .map(part -> segment + part)
-                .sorted()
-                .toArray(String[]::new);
+        return parts.keySet().stream().map(part -> segment + part).sorted().toArray(String[]::new);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sluice.index.codec.postings.SizedPostingsFormat;
 import io.sluice.index.codec.stored.PackedFieldsFormat;
 import java.util.function.LongSupplier;
 import org.apache.lucene.codecs.CompoundFormat;
+import org.apache.lucene.codecs.FieldInfosFormat;
 import org.apache.lucene.codecs.FilterCodec;
 import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.SegmentInfoFormat;
@@ -16,6 +17,7 @@ import org.apache.lucene.codecs.lucene104.Lucene104Codec;
  */
 public final class SluiceCodec extends FilterCodec {
     private final StoredFieldsFormat storedFields;
+    private final FieldInfosFormat fields = new SharedFieldInfos(delegate.fieldInfosFormat());
     private final CompoundFormat compound = new OneFileFormat();
     private final PostingsFormat postings = new SizedPostingsFormat(delegate.postingsFormat());
 
@@ -33,6 +35,11 @@ public final class SluiceCodec extends FilterCodec {
     @Override
     public StoredFieldsFormat storedFieldsFormat() {
         return storedFields;
+    }
+
+    @Override
+    public FieldInfosFormat fieldInfosFormat() {
+        return fields;
     }
 
     @Override

@@ -26,11 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentCores {
     private final Directory directory;
     private final ShardFolder folder;
+    private final SegmentMemory.Share memory;
     private final Map<String, SegmentReader> known = new HashMap<>();
     private final Map<String, SegmentReader> warmed = new HashMap<>();
     private boolean closed;
 
-    public SegmentCores(ShardFolder folder) {
+    public SegmentCores(ShardFolder folder, SegmentMemory memory) {
+        this.memory = memory.new Share();
         this.directory = new FolderDirectory(folder);
         this.folder = folder;
     }
@@ -41,6 +43,10 @@ public final class SegmentCores {
         return info;
     }
 
+    public SegmentMemory.Share memory() {
+        return memory;
+    }
+
     Directory directory() {
         return directory;
     }
@@ -49,6 +55,7 @@ public final class SegmentCores {
     SegmentReader acquire(String segment) throws IOException {
         SegmentReader shared = tryShare(segment);
         if (shared != null) return shared;
+        memory.requireRoomToOpen();
         SegmentInfos alone = new SegmentInfos(ReaderState.LUCENE_MAJOR);
         alone.add(new SegmentCommitInfo(readInfo(directory, segment), 0, 0, -1, -1, -1, null));
         try (DirectoryReader parent = StandardDirectoryReader.open(directory, alone, List.of(), null, null)) {
@@ -67,7 +74,10 @@ public final class SegmentCores {
     /** Lets others share these readers for as long as they stay open. */
     public synchronized void offer(List<SegmentReader> readers) {
         known.values().removeIf(reader -> reader.getRefCount() == 0);
-        for (SegmentReader reader : readers) known.putIfAbsent(reader.getSegmentName(), reader);
+        for (SegmentReader reader : readers) {
+            known.putIfAbsent(reader.getSegmentName(), reader);
+            memory.count(reader);
+        }
     }
 
     /** See {@link SearchedParts}. */

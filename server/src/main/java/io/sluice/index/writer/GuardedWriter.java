@@ -43,10 +43,12 @@ final class GuardedWriter implements Closeable {
         this.room = new MergeRoom(home.room(), home.folder(), this::planMerges);
         this.merges = new ShardMerges(home, directory, room, link, this::fail);
         this.folding = new FoldingMergePolicy(
-                new LoadMergePolicy(
-                        new ShardMergePolicy(home.maxSegmentBytes(), this::docsInShard),
-                        home.maxSegmentBytes(),
-                        () -> loading),
+                new CrowdingMergePolicy(
+                        new LoadMergePolicy(
+                                new ShardMergePolicy(home.maxSegmentBytes(), this::docsInShard),
+                                home.maxSegmentBytes(),
+                                () -> loading),
+                        home.cores().memory()::pressure),
                 amender);
         this.writer = new Writer(configure(analyzer, amender));
     }
@@ -130,10 +132,11 @@ final class GuardedWriter implements Closeable {
 
     void foldAmendments() {
         folding.want();
-        if (!ended.get()) planMerges();
+        planMerges();
     }
 
-    private void planMerges() {
+    void planMerges() {
+        if (ended.get()) return;
         try {
             writer.maybeMerge();
         } catch (IOException | RuntimeException e) {

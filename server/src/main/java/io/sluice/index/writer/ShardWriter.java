@@ -9,6 +9,7 @@ import io.sluice.index.folder.ShardFolder;
 import io.sluice.index.reader.CheckpointReader;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.SegmentCores;
+import io.sluice.index.reader.SegmentMemory;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import java.io.Closeable;
@@ -224,6 +225,16 @@ public final class ShardWriter implements Closeable {
     /** Starts a merge that frees the heap of some amendments, unless one is under way. It does not wait. */
     public void foldAmendments() {
         lucene.foldAmendments();
+    }
+
+    /** Throws a 429 while open segments fill the node's heap, and this shard's are part of that. */
+    public void requireRoomForSegments() {
+        cores.memory().requireRoomToWrite();
+    }
+
+    /** Call it now and then, since a shard that takes no writes plans no merges. It does not wait. */
+    public void mergeIfCrowded() {
+        if (cores.memory().pressure() != SegmentMemory.Pressure.NONE) lucene.planMerges();
     }
 
     public MergeStats mergeStats() {

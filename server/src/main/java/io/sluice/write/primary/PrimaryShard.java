@@ -15,6 +15,7 @@ import io.sluice.runtime.Scheduler;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
+import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -139,6 +140,9 @@ final class PrimaryShard implements Primary {
         }
         try {
             link.admit();
+            // A delete makes no segment.
+            if (!request.operations().stream().allMatch(operation -> operation.action() instanceof Operation.Delete))
+                writer.requireRoomForSegments();
         } catch (SluiceException stalled) {
             return new Turn.Answered(refuseUnlessDeposed(stalled));
         }

@@ -142,6 +142,7 @@ final class ShardDocuments {
     /** Call it once in each {@link LoadPace#PERIOD_MILLIS}. */
     void tick() throws IOException {
         pace.tick();
+        writer.mergeIfCrowded();
         writer.setLoading(pace.isLoading(writer.docsInShard()));
     }
 

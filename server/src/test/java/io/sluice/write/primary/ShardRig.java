@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardRig implements AutoCloseable {
     final FakeCatalog catalog;
     final LuceneStorage storage;
-    private final IndexResources resources = new IndexResources();
+    private final IndexResources resources;
     final Mappings mappings;
     private final PrimaryMemory memory;
 
@@ -50,10 +50,15 @@ final class ShardRig implements AutoCloseable {
     }
 
     ShardRig(Path folder, String mappingsJson, long heapBytes, int cores) throws IOException {
+        this(folder, mappingsJson, heapBytes, cores, new IndexResources());
+    }
+
+    ShardRig(Path folder, String mappingsJson, long heapBytes, int cores, IndexResources resources) throws IOException {
         helpers = new HelperPool(Scheduler.system().threads("helper"), cores);
         catalog = new FakeCatalog(1, mappingsJson.replace('\'', '"'));
         mappings = new Mappings(catalog, new Schemas(catalog), "u1");
         memory = new PrimaryMemory(heapBytes);
+        this.resources = resources;
         storage = LuceneStorage.open(folder, resources, _ -> {});
         promote(List.of());
     }
