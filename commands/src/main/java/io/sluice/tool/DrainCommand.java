@@ -49,11 +49,17 @@ public final class DrainCommand implements Callable<Integer> {
 
     private void awaitEmpty(Connection connection, String path, long total) throws IOException, InterruptedException {
         try (Progress progress = new Progress()) {
+            String shown = "";
             // One node's layout may be a moment behind another's, so a drain counts as ended only when seen twice.
             for (int notDraining = 0; notDraining < 2; Thread.sleep(POLL)) {
                 JsonNode now = connection.call("GET", path);
                 if (now.path("done").asBoolean()) return;
                 notDraining = now.path("draining").asBoolean() ? 0 : notDraining + 1;
+                String reason = now.path("reason").asText();
+                if (!reason.isEmpty() && !reason.equals(shown)) {
+                    progress.report(reason);
+                    shown = reason;
+                }
                 progress.show(
                         total - copies(now),
                         total,

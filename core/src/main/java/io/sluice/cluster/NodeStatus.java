@@ -63,7 +63,7 @@ public record NodeStatus(
         private static final long PROOF_OVERDUE_MILLIS = 5_000;
 
         /** A copy may serve while it is seconds behind, as it does on its way back from an absence. */
-        static final long KEEPS_UP_MILLIS = 1_500;
+        public static final long KEEPS_UP_MILLIS = 1_500;
 
         public boolean keepsUp() {
             return serving && lagMillis < KEEPS_UP_MILLIS;
@@ -79,9 +79,15 @@ public record NodeStatus(
      * A shard that this node holds as primary or is ordered to.
      *
      * @param term the highest owner term that it has seen, which is its own while it is active
+     * @param backlog whether a successor might have much to wait for, even one that seems to keep up
      */
     public record PrimaryStatus(
-            ShardId shard, PrimaryState state, long term, CheckpointId published, int mergesInFlight) {}
+            ShardId shard, PrimaryState state, long term, CheckpointId published, int mergesInFlight, boolean backlog) {
+        /** One with no backlog. */
+        public PrimaryStatus(ShardId shard, PrimaryState state, long term, CheckpointId published, int mergesInFlight) {
+            this(shard, state, term, published, mergesInFlight, false);
+        }
+    }
 
     public enum PrimaryState {
         TAKING_OVER,

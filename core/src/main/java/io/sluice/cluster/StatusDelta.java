@@ -40,7 +40,8 @@ public final class StatusDelta {
                                 it.state(),
                                 it.term(),
                                 termOnly(it.published()),
-                                Math.min(1, it.mergesInFlight())))
+                                Math.min(1, it.mergesInFlight()),
+                                it.backlog()))
                         .toList(),
                 status.load(),
                 List.of());
@@ -176,7 +177,7 @@ public final class StatusDelta {
         primary.shard().writeTo(out);
         out.number(primary.state().ordinal()).number(primary.term());
         primary.published().writeTo(out);
-        out.number(primary.mergesInFlight());
+        out.number(primary.mergesInFlight()).flag(primary.backlog());
     }
 
     private static PrimaryStatus readPrimary(Decoder in) {
@@ -185,6 +186,7 @@ public final class StatusDelta {
                 in.choice(PrimaryState.values()),
                 in.number(),
                 CheckpointId.readFrom(in),
-                in.count());
+                in.count(),
+                in.flag());
     }
 }

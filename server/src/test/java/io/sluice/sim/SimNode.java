@@ -38,6 +38,7 @@ final class SimNode implements Machine {
     private SortedMap<ShardId, ModelStorage.Folder> disk = new TreeMap<>();
     private SortedMap<ShardId, ModelStorage.Folder> backup = new TreeMap<>();
     private long diskFullUntil;
+    private long refreshMillis;
     private Run run;
 
     SimNode(
@@ -55,6 +56,7 @@ final class SimNode implements Machine {
         this.network = network;
         this.promises = promises;
         this.deleted = deleted;
+        this.refreshMillis = settings.refreshMillis();
         this.run = new Run();
     }
 
@@ -89,6 +91,10 @@ final class SimNode implements Machine {
 
     int filesOnDisk(ShardId shard) {
         return disk.get(shard).files().size() + disk.get(shard).partial().size();
+    }
+
+    void setRefreshMillis(long millis) {
+        refreshMillis = millis;
     }
 
     void fillDisk(long millis) {
@@ -183,7 +189,7 @@ final class SimNode implements Machine {
 
         @Override
         public long refreshIntervalMillis(ShardId shard) {
-            return settings.refreshMillis();
+            return refreshMillis;
         }
     }
 }

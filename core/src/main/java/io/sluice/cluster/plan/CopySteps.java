@@ -2,37 +2,30 @@ package io.sluice.cluster.plan;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.PrimaryState;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Adds and drops replicas until each shard is at its goal. A missing copy is added at once. A copy that only moves waits its
  * turn, and the old one stays until the new one has caught up.
  */
 final class CopySteps {
-    private static final int MAX_LOADS_PER_NODE = 2;
-    private static final int NODES_PER_MOVE = 4;
+    private final Turns turns = new Turns();
 
-    /** The shards that have more copies than their goal. */
-    private final Set<ShardState> moving = new HashSet<>();
-
-    void advance(ShardState shard, int nodeCount, long nowMillis) {
+    void advance(ShardState shard, Collection<NodeState> everyNode, long nowMillis) {
         Announcements.advance(shard);
         shunHopeless(shard, nowMillis);
-        if (shard.goal().isEmpty()) return;
-        dropSurplus(shard);
+        if (!shard.goal().isEmpty()) dropSurplus(shard, everyNode);
         for (NodeState node : shard.goal()) {
-            if (node.isPresent() && !node.holds(shard) && (isUrgent(shard) || isTurnOf(shard, node, nodeCount)))
-                shard.addReplica(node);
+            if (!node.isPresent() || node.holds(shard)) continue;
+            if (isUrgent(shard) || turns.allow(shard, node, everyNode.size())) shard.addReplica(node);
         }
-        if (shard.copies().size() > shard.goal().size()) moving.add(shard);
-        else moving.remove(shard);
+        turns.review(shard, nowMillis);
     }
 
     void forget(ShardState shard) {
-        moving.remove(shard);
+        turns.forget(shard);
     }
 
     /** No copy is to blame while the shard has no primary, or while no copy at all can serve. */
@@ -49,30 +42,39 @@ final class CopySteps {
         }
     }
 
-    private static void dropSurplus(ShardState shard) {
-        int stillNeeded =
-                Group.count(shard.goal(), node -> node.alive && (!node.serves(shard) || shard.loading.contains(node)));
+    private static void dropSurplus(ShardState shard, Collection<NodeState> everyNode) {
         List<NodeState> bestFirst = shard.replicas.stream()
                 .filter(node -> !shard.goal().contains(node) && !node.equals(shard.releasing))
                 .sorted(Comparator.comparing((NodeState node) -> !node.serves(shard))
                         .thenComparing(shard.loading::contains))
                 .toList();
-        if (shard.goal().stream().noneMatch(node -> node.serves(shard)))
-            stillNeeded = shard.goal().size();
+        if (bestFirst.isEmpty()) return;
+        int catchingUp = shard.goal().stream().noneMatch(node -> node.serves(shard))
+                ? shard.goal().size()
+                : Group.count(
+                        shard.goal(),
+                        node -> node.isPresent() && (!node.serves(shard) || shard.loading.contains(node)));
+        int awaited = placesOfAbsentNodes(shard, everyNode);
         for (int i = 0; i < bestFirst.size(); i++) {
             NodeState node = bestFirst.get(i);
+            boolean canStandIn = node.alive && (node.serves(shard) || !shard.loading.contains(node));
+            int stillNeeded = catchingUp + (canStandIn ? awaited : 0);
             if (i >= stillNeeded || (shard.shuns(node) && !node.serves(shard))) shard.dropCopy(node);
         }
+    }
+
+    /** How many of the wanted copies wait for a node to return: one in the goal, or one that would be if it were here. */
+    private static int placesOfAbsentNodes(ShardState shard, Collection<NodeState> everyNode) {
+        int inGoal = Group.count(shard.goal(), node -> !node.isPresent());
+        int vacant = shard.wantedReplicas + 1 - shard.goal().size();
+        if (vacant <= 0) return inGoal;
+        int expected = Group.count(everyNode, node -> !node.isPresent() && !node.draining);
+        return Math.max(inGoal, Math.min(inGoal + vacant, expected));
     }
 
     private static boolean isUrgent(ShardState shard) {
         return shard.copies().size() < shard.goal().size()
                 || shard.pin != Layout.Pin.NONE
                 || (shard.primary != null && shard.primary.leaving);
-    }
-
-    private boolean isTurnOf(ShardState shard, NodeState target, int nodeCount) {
-        if (!moving.contains(shard) && moving.size() >= Math.max(2, nodeCount / NODES_PER_MOVE)) return false;
-        return Group.count(target.assigned, other -> other.loading.contains(target)) < MAX_LOADS_PER_NODE;
     }
 }

@@ -92,6 +92,8 @@ final class Goals {
         NodeState writer = group.writer != null && canLead.test(group.writer) ? group.writer : null;
         if (writer != null && (!stayPut || shard.goal().contains(writer))) return writer;
         Comparator<NodeState> preference = Comparator.comparing((NodeState node) -> !shard.isMeantToLead(node))
+                // A node from outside would crowd out one that the operator chose.
+                .thenComparing(node -> shard.pin != Pin.NONE && !node.intended.contains(shard))
                 .thenComparing(node -> !node.serves(shard))
                 .thenComparing(node -> !isMember(node))
                 .thenComparing(node -> !borrowed.contains(node))

@@ -83,6 +83,8 @@ final class Group {
         NodeState best = members.stream()
                 .filter(NodeState::isFit)
                 .min(Comparator.comparingInt((NodeState node) -> -servedBy(node))
+                        .thenComparingInt(
+                                node -> -count(shards, shard -> follows(shard, node) && node.keepsUpWith(shard)))
                         .thenComparing(node -> node.isCold(nowMillis))
                         .thenComparing(node -> node.controller)
                         .thenComparingInt(node -> -count(shards, node::stores))

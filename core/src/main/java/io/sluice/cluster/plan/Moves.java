@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 
@@ -54,9 +55,22 @@ final class Moves {
         if (!goal.contains(to)) goal.set(goal.indexOf(from), to);
         if (primary) Collections.swap(goal, 0, goal.indexOf(to));
         shard.loans.clear();
-        shard.setGoal(goal);
+        shard.setGoal(withoutSurplus(goal, shard, to));
         if (primary) shard.pin = Pin.COPIES_AND_PRIMARY;
         else if (shard.pin == Pin.NONE) shard.pin = Pin.COPIES;
+    }
+
+    /** The cluster may be moving the shard itself. Left to {@link Goals}, the copy that gives way could be the operator's. */
+    private static List<NodeState> withoutSurplus(List<NodeState> nodes, ShardState shard, NodeState ordered) {
+        List<NodeState> kept = nodes.stream()
+                .sorted(Comparator.comparing((NodeState node) -> !node.equals(ordered))
+                        .thenComparing(node -> node.draining)
+                        .thenComparing(node -> !node.equals(shard.primary))
+                        .thenComparing(shard.loading::contains)
+                        .thenComparing(node -> !shard.goal().contains(node)))
+                .limit(shard.wantedReplicas + 1L)
+                .toList();
+        return nodes.stream().filter(kept::contains).toList();
     }
 
     /** Returns what puts back all that {@link #pin} changes. */

@@ -262,7 +262,7 @@ public final class Planner {
 
         PrimarySteps.advance(shard, nowMillis);
 
-        copySteps.advance(shard, state.nodes.size(), nowMillis);
+        copySteps.advance(shard, state.nodes.values(), nowMillis);
         if (draft.update(shard)) shard.copies().forEach(node -> shares.review(node, nowMillis));
         return shard.isIn(PrimaryState.ACTIVE)
                 && shard.primary != null

@@ -2,6 +2,7 @@ package io.sluice.cluster.plan;
 
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
+import io.sluice.shard.Freshness;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ final class PrimarySteps {
     private static final long RETRY_FAILED_MILLIS = 2_000;
     private static final long TAKEOVER_PATIENCE_MILLIS = 5_000;
     private static final long RELEASE_WAIT_MILLIS = 10_000;
+
+    /** Under a heavy load no moment is good. A copy that has served throughout this long is not resting on one old proof. */
+    private static final long HAND_OVER_PATIENCE_MILLIS = Freshness.LIMIT_MILLIS + 2_000;
 
     private PrimarySteps() {}
 
@@ -58,15 +62,24 @@ final class PrimarySteps {
         }
     }
 
+    /** Writes wait from the order until the successor has everything, so it is given when little is left to publish and fetch. */
     private static void handOverIfDue(ShardState shard, NodeState primary, long nowMillis) {
-        if (shard.isMeantToLead(primary)) return;
         // A node that is leaving cannot wait for the best successor to load.
-        NodeState next = shard.involved().stream()
-                .filter(node -> node.isPresent() && node.serves(shard) && !node.equals(primary))
-                .filter(node -> shard.isMeantToLead(node) || (primary.leaving && node.isFit()))
-                .findFirst()
-                .orElse(null);
-        if (next == null) return;
+        NodeState next = shard.isMeantToLead(primary)
+                ? null
+                : shard.involved().stream()
+                        .filter(node -> node.isPresent() && node.serves(shard) && !node.equals(primary))
+                        .filter(node -> shard.isMeantToLead(node) || (primary.leaving && node.isFit()))
+                        .min(Comparator.comparing(node -> !node.keepsUpWith(shard)))
+                        .orElse(null);
+        if (next == null) {
+            shard.handOverDueAtMillis = null;
+            return;
+        }
+        if (shard.handOverDueAtMillis == null) shard.handOverDueAtMillis = nowMillis;
+        PrimaryStatus status = shard.statusOn(primary);
+        boolean brief = next.keepsUpWith(shard) && status != null && !status.backlog();
+        if (!brief && nowMillis - shard.handOverDueAtMillis < HAND_OVER_PATIENCE_MILLIS) return;
         order(shard, next, nowMillis);
         shard.handOver = true;
         shard.releasing = primary;
@@ -108,6 +121,7 @@ final class PrimarySteps {
                 .min(Comparator.comparing((NodeState node) -> node.troubled)
                         .thenComparing(shard::shuns)
                         .thenComparing(node -> !node.serves(shard))
+                        .thenComparing(node -> !node.keepsUpWith(shard))
                         .thenComparing(node -> !node.isFit())
                         .thenComparing(node -> !node.holds(shard))
                         .thenComparing(node -> !shard.isMeantToLead(node))
@@ -120,6 +134,7 @@ final class PrimarySteps {
         shard.replacesTerm = shard.highestTerm;
         shard.handOver = false;
         shard.releasing = null;
+        shard.handOverDueAtMillis = null;
         shard.orderedAtMillis = nowMillis;
     }
 }

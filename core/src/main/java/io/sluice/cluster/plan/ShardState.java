@@ -53,6 +53,10 @@ final class ShardState {
     @Nullable
     NodeState releasing;
 
+    /** Since when a hand-over has had a node that serves, and has waited only for a moment at which it would be brief. */
+    @Nullable
+    Long handOverDueAtMillis;
+
     final List<NodeState> replicas = new ArrayList<>();
     final Set<NodeState> loading = new HashSet<>();
     final Map<NodeState, CopyHealth> ailing = new HashMap<>();

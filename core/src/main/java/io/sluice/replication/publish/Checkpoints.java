@@ -98,6 +98,14 @@ final class Checkpoints {
         return staged != null;
     }
 
+    /** The size of the files that the unpublished checkpoint adds to the tenure's last. */
+    long stagedBytes() {
+        if (staged == null || published == null) return 0;
+        Set<IndexFile> added = new HashSet<>(staged.manifest().snapshot().files());
+        published.manifest().files().forEach(stored -> added.remove(stored.file()));
+        return IndexFile.totalLength(List.copyOf(added));
+    }
+
     /** What the next head should name. */
     @Nullable
     Staged newest() {

@@ -14,6 +14,8 @@ import io.sluice.snapshot.PinnedShard;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,11 @@ public final class Tenure {
     private final Signal wake;
     private final Rounds rounds;
     private final UnpublishedRecords unpublished;
+    private final Departure departure = new Departure();
+
+    /** The shortest refresh interval under which a write was taken since the last capture. It holds even if the setting is raised. */
+    private final AtomicLong promisedMillis = new AtomicLong(Long.MAX_VALUE);
+
     private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
     private @Nullable PinnedCapture capture;
     private volatile BooleanSupplier busy = () -> false;
@@ -89,7 +96,10 @@ public final class Tenure {
                 state,
                 term,
                 published == null ? CheckpointId.NONE : published.pointer().id(),
-                checkpoints.merges().inFlight());
+                checkpoints.merges().inFlight(),
+                departure.hasBacklog(refreshMillis(), node.now())
+                        || checkpoints.merges().inFlight() > 0
+                        || !checkpoints.merges().pending().isEmpty());
     }
 
     /** Runs the whole tenure. It returns after a release, and throws {@link CancellationException} when deposed. */
@@ -119,6 +129,7 @@ public final class Tenure {
         checkRunning();
         if (releaseAsked) return;
         boolean forced = rounds.begin();
+        boolean departing = departure.isPlanned();
         boolean refresh = forced || node.now() >= due || writer.log().isPinnedBy(shard);
         boolean changed = primary.changed()
                 || writer.log().mark(shard) != null
@@ -134,12 +145,13 @@ public final class Tenure {
                 writer.publisher().awaitNextCheckpoint(this);
             }
         }
+        if (refresh && departing) departure.onRefreshed();
         rounds.finish(Objects.requireNonNull(checkpoints.published()).manifest(), Objects.requireNonNull(capture));
         checkpoints.moveOutOfPacks(Objects.requireNonNull(capture));
     }
 
     private long nextRefreshAt() {
-        long interval = refreshMillis();
+        long interval = departure.shorten(Math.min(refreshMillis(), promisedMillis.get()));
         if (interval == LONGEST_UNPUBLISHED_MILLIS) return capturedAt + interval;
         return writer.nextRefreshAfter(this, capturedAt, interval);
     }
@@ -149,8 +161,15 @@ public final class Tenure {
         return busy.getAsBoolean();
     }
 
-    /** Any thread may call it. */
-    long refreshMillis() {
+    /** Adds a record to the log, to be published within the refresh interval of this moment. Any thread may call it. */
+    CompletableFuture<Void> append(byte[] record) {
+        long interval = refreshMillis();
+        CompletableFuture<Void> stored = writer.log().append(shard, term, record, node.now() + interval);
+        promisedMillis.accumulateAndGet(interval, Math::min);
+        return stored;
+    }
+
+    private long refreshMillis() {
         long interval = node.host().refreshIntervalMillis(shard);
         return interval <= 0 ? LONGEST_UNPUBLISHED_MILLIS : Math.min(interval, LONGEST_UNPUBLISHED_MILLIS);
     }
@@ -160,6 +179,7 @@ public final class Tenure {
         capturedAt = node.now();
 
         writer.packer().expect(this);
+        promisedMillis.set(Long.MAX_VALUE);
         unpublished.onCaptureBegins();
         checkpoints.merges().onCaptureBegins();
         PinnedCapture previous = capture;
@@ -198,8 +218,10 @@ public final class Tenure {
     void review() {
         Layout layout = node.cluster().layout();
         Layout.Assignment assignment = layout.shards().get(shard);
-        if (assignment != null)
+        if (assignment != null) {
             roster.assign(assignment.copies(), name -> name.equals(node.name()) || layout.isAlive(name), node.now());
+            if (departure.onAssignment(assignment)) wake.raise();
+        }
         checkpoints.retention().advance(roster.oldestInUse(), node.now());
     }
 
@@ -228,6 +250,7 @@ public final class Tenure {
     void onPublished(Head.Entry entry) {
         roster.onPublished(node.now());
         if (!entry.checkpoint().id().isAfter(status().published())) return;
+        if (checkpoints.stagedBytes() > node.packBytes()) departure.onLargeCheckpoint(node.now());
         checkpoints.onPublished(writer.id());
         unpublished.onCapturePublished();
         visibility.onPublished(entry.checkpoint().id());

@@ -27,8 +27,7 @@ record TenureLink(Fibers fibers, Writer writer, Tenure tenure) implements Primar
 
     @Override
     public CompletableFuture<Void> append(byte[] record) {
-        return unlessFailed(() ->
-                writer.log().append(tenure.shard(), tenure.term(), record, fibers.millis() + tenure.refreshMillis()));
+        return unlessFailed(() -> tenure.append(record));
     }
 
     @Override

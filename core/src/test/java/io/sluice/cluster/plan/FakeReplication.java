@@ -52,6 +52,10 @@ public final class FakeReplication {
     /** Its copies keep their checkpoint, but get no newer one. */
     boolean heldBack;
 
+    boolean backlog;
+    /** Its copies of these shards fetch files again and again, and find them damaged. */
+    Predicate<ShardId> damaged = _ -> false;
+
     double speed = 1;
     long lagMillis;
     int warmth = NodeLoad.WARM;
@@ -133,7 +137,7 @@ public final class FakeReplication {
             }
         }
         return new PrimaryStatus(
-                shard, state, owner.term(), new CheckpointId(owner.term(), 1), merging.test(shard) ? 1 : 0);
+                shard, state, owner.term(), new CheckpointId(owner.term(), 1), merging.test(shard) ? 1 : 0, backlog);
     }
 
     private void release(ShardId shard) {
@@ -151,7 +155,7 @@ public final class FakeReplication {
         Owner owner = bucket.owners.get(shard);
         if (owner != null && !stalled && stepsLeft.get(shard) > 0) {
             bytesFetched++;
-            if (!slow) stepsLeft.merge(shard, -1, Integer::sum);
+            if (!slow && !damaged.test(shard)) stepsLeft.merge(shard, -1, Integer::sum);
         }
         boolean loaded = stepsLeft.get(shard) == 0 && !diskFailed;
         boolean serving = loaded && !heldBack;
@@ -168,6 +172,6 @@ public final class FakeReplication {
                 0,
                 bytesFetched,
                 bytesFetched,
-                diskFailed ? "no space left" : null);
+                diskFailed ? "no space left" : !loaded && damaged.test(shard) ? "bad checksum" : null);
     }
 }

@@ -109,7 +109,7 @@ public final class PlacementEndpoints {
             NodeStatus status = now.nodes().get(node);
             boolean holdsNothing = primaries + replicas == 0
                     && (status == null || status.primaries().isEmpty());
-            return RestResponse.ok(Json.object()
+            ObjectNode progress = Json.object()
                     .put("node", node)
                     .put("draining", isDraining(layout, node))
                     .put("primaries", primaries)
@@ -120,7 +120,15 @@ public final class PlacementEndpoints {
                                     .filter(copy -> node.equals(copy.node()))
                                     .mapToLong(Copy::sizeBytes)
                                     .sum())
-                    .put("done", isDraining(layout, node) && holdsNothing));
+                    .put("done", isDraining(layout, node) && holdsNothing);
+            DrainObstacles obstacles = new DrainObstacles(node, layout, now.nodes());
+            now.copies()
+                    .filter(copy -> copy.primary() && isDraining(layout, node))
+                    .flatMap(copy -> obstacles.of(copy.index().shard(copy.shard())).stream()
+                            .map(why -> "shard [" + copy.index().name() + "][" + copy.shard() + "] stays: " + why))
+                    .findFirst()
+                    .ifPresent(reason -> progress.put("reason", reason));
+            return RestResponse.ok(progress);
         });
     }
 
