@@ -118,6 +118,24 @@ class ChangingIndicesIT {
     }
 
     @Test
+    void deleteByQueryLeavesAnIndexAloneOnceItsAliasHasMoved() {
+        create("old");
+        create("new");
+        load("old", 0, 20_000, _ -> "{}");
+        call("PUT", "/old/_alias/moving", "").ok();
+        CompletableFuture<Response> deletion = beginDeleting("old", "/moving/_delete_by_query", "{'match_all':{}}");
+        call(
+                        "POST",
+                        "/_aliases",
+                        "{'actions':[{'remove':{'index':'old','alias':'moving'}},{'add':{'index':'new','alias':'moving'}}]}")
+                .ok();
+        call("POST", "/old/_refresh", "").ok();
+        int left = count("old");
+        assertThat(deletion.join().json().path("deleted").asInt()).isEqualTo(20_000 - left);
+        assertThat(deletion.join().status()).isEqualTo(left == 0 ? 200 : 503);
+    }
+
+    @Test
     void readsAndRefreshesOfAnAliasOrPatternOutlastTheDeletionOfAnIndex() {
         int versions = 6;
         for (int version = 0; version < versions; version++) {

@@ -3,6 +3,7 @@ package io.sluice.rest.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -22,12 +23,14 @@ import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Routing;
 import io.sluice.write.SeqNos;
+import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -77,7 +80,11 @@ final class DeleteByQuery {
     private long conflicts;
     private long retries;
 
-    private record Shard(IndexMetadata index, ShardId id, CompletableFuture<SeqNos> matches) {}
+    private record Shard(IndexTarget target, ShardId id, CompletableFuture<SeqNos> matches) {
+        IndexMetadata index() {
+            return target.index();
+        }
+    }
 
     DeleteByQuery(WriteRouter router, IndexResolver resolver, RestRequest request) {
         ObjectNode body = request.json();
@@ -190,6 +197,8 @@ final class DeleteByQuery {
      * from the names if that loses an index.
      */
     private List<Shard> choose() {
+        // A node that was paused or cut off may not have heard that an alias has moved.
+        resolver.latest().join();
         while (true) {
             List<IndexTarget> targets = resolver.resolve(expression).join();
             targets.forEach(IndexTarget::requireWritable);
@@ -218,7 +227,7 @@ final class DeleteByQuery {
                         .distinct();
         Matches matches = new Matches.OfQuery(query, target.filter(), startMillis);
         return ids.map(
-                id -> new Shard(index, id, router.find(index, id, matches).thenApply(this::keep)));
+                id -> new Shard(target, id, router.find(index, id, matches).thenApply(this::keep)));
     }
 
     private SeqNos keep(ShardReply reply) {
@@ -236,10 +245,10 @@ final class DeleteByQuery {
         SeqNos.Cursor left = shard.matches().join().cursor();
         while (left.hasNext() && deleted < maxDocs && failures.isEmpty() && exists(shard.index())) {
             Matches next = new Matches.Numbered(left.next((int) Math.min(PAGE, maxDocs - deleted)));
-            List<Item> page = outcomes(
+            List<Operation> page = outcomes(
                             router.find(shard.index(), shard.id(), next).join())
                     .stream()
-                    .map(found -> deletion(shard, ((Outcome.Found) found).document()))
+                    .map(found -> deletion(((Outcome.Found) found).document()))
                     .toList();
             if (page.isEmpty()) continue;
             total += page.size();
@@ -248,33 +257,64 @@ final class DeleteByQuery {
         }
     }
 
-    private static Item deletion(Shard shard, Document document) {
+    private static Operation deletion(Document document) {
         Condition unchanged = new Condition(
                 Condition.Kind.SEQ_NO,
                 document.revision().seqNo(),
                 document.revision().term());
-        return new Item(
-                shard.index(),
-                shard.id(),
-                new Operation(document.id(), document.routing(), unchanged, new Operation.Delete()));
+        return new Operation(document.id(), document.routing(), unchanged, new Operation.Delete());
     }
 
-    private void delete(Shard shard, List<Item> page) throws InterruptedException {
-        List<Item> left = page;
+    private void delete(Shard shard, List<Operation> page) throws InterruptedException {
+        List<Operation> left = page;
         for (int waited = 0; !left.isEmpty(); waited++) {
             if (waited > 0) {
                 retries++;
                 Thread.sleep(Duration.ofSeconds(1));
             }
-            List<Outcome> outcomes =
-                    router.execute(left, WriteRouter.Refresh.NO, timeout).join().outcomes();
-            List<Item> refused = new ArrayList<>();
+            List<Outcome> outcomes = router.execute(addressed(shard, left), WriteRouter.Refresh.NO, timeout)
+                    .join()
+                    .outcomes();
+            List<Operation> refused = new ArrayList<>();
             for (int i = 0; i < left.size(); i++) {
                 if (outcomes.get(i).isRefusal() && waited < MAX_REFUSED_SECONDS) refused.add(left.get(i));
-                else count(shard, left.get(i).operation(), outcomes.get(i));
+                else count(shard, left.get(i), outcomes.get(i));
             }
+            if (outcomes.stream().anyMatch(WriteRouter::isMisdirected))
+                resolver.latest().join();
             left = refused;
         }
+    }
+
+    /** Throws unless the names still lead to the shard's documents. If they are an alias that takes writes, the primary checks that too. */
+    private List<Item> addressed(Shard shard, List<Operation> deletions) {
+        Catalog catalog = resolver.cached();
+        IndexMetadata index = expression.targets(catalog).stream()
+                .filter(target -> showsTheSame(target, shard.target()))
+                .map(IndexTarget::index)
+                .findFirst()
+                .orElseThrow(() -> new SluiceException(
+                        503,
+                        Addressing.ALIAS_CHANGED,
+                        expression.parts() + " no longer stands for the documents that were chosen in ["
+                                + shard.index().name() + "]"));
+        String alias =
+                expression.parts().size() == 1 && takesWrites(expression.parts().getFirst(), index, catalog)
+                        ? expression.parts().getFirst()
+                        : null;
+        return deletions.stream()
+                .map(deletion -> new Item(index, shard.id(), deletion, alias))
+                .toList();
+    }
+
+    private boolean showsTheSame(IndexTarget now, IndexTarget before) {
+        return now.index().uuid().equals(before.index().uuid())
+                && Objects.equals(now.filter(), before.filter())
+                && now.searchRouting(routing).equals(before.searchRouting(routing));
+    }
+
+    private static boolean takesWrites(String alias, IndexMetadata index, Catalog catalog) {
+        return index.aliases().has(alias) && index.equals(catalog.writeIndexOf(alias));
     }
 
     private void count(Shard shard, Operation operation, Outcome outcome) {
