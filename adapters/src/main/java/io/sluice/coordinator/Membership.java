@@ -43,6 +43,7 @@ public final class Membership implements Election, AutoCloseable {
             Thread.ofPlatform().name("membership").daemon().unstarted(this::run);
     private final Semaphore wakeUps = new Semaphore(0);
     private final CompletableFuture<Void> started = new CompletableFuture<>();
+    private final CompletableFuture<String> expulsion = new CompletableFuture<>();
     private volatile @Nullable Session session;
     private volatile boolean yielding;
     private final AtomicBoolean evicting = new AtomicBoolean();
@@ -113,6 +114,11 @@ public final class Membership implements Election, AutoCloseable {
     @Override
     public boolean isRefilling() {
         return System.nanoTime() - refilledAtNanos < 0;
+    }
+
+    /** Completes, with the reason, if what {@link #start} would throw for comes to light only after it has returned. */
+    public CompletableFuture<String> expulsion() {
+        return expulsion.copy();
     }
 
     /** Lets every other node go first in the election. */
@@ -229,7 +235,7 @@ public final class Membership implements Election, AutoCloseable {
             rivalReported = true;
             String problem = "the name [" + self.name() + "] belongs to a live node at " + holder.transportAddress()
                     + ". Give each node its own --name.";
-            if (!started.completeExceptionally(new IllegalStateException(problem))) LOG.error(problem);
+            expel(problem);
         }
     }
 
@@ -240,7 +246,13 @@ public final class Membership implements Election, AutoCloseable {
         if (mixUpReported || System.nanoTime() - outvotedSinceNanos < NAME_WAIT_NANOS) return;
         mixUpReported = true;
         String problem = ClusterClaims.mixUp(other, "holds cluster " + cluster);
-        if (!started.completeExceptionally(new IllegalStateException(problem))) LOG.error(problem);
+        // A member that strangers outnumber has done nothing wrong, and goes on serving.
+        if (everJoined) LOG.error(problem);
+        else expel(problem);
+    }
+
+    private void expel(String problem) {
+        if (!started.completeExceptionally(new IllegalStateException(problem))) expulsion.complete(problem);
     }
 
     private void settle() {

@@ -60,6 +60,8 @@ class MembershipTest {
             eventually(() ->
                     assertThat(restarted.registered().get("a").incarnation()).isEqualTo(3));
             eventually(() -> assertThat(old.leads()).isFalse());
+            eventually(() -> assertThat(old.expulsion()).isDone());
+            assertThat(restarted.expulsion()).isNotDone();
         }
     }
 

@@ -12,6 +12,12 @@ public interface CatalogService {
     /** An older catalog could send a request through an alias that has long since moved. */
     long MAX_AGE_MILLIS = 30_000;
 
+    /**
+     * For how long a node relies on a word from the controller, or on a read of the catalog, to mean that it has missed no change.
+     * A change that an absent node did not confirm is acknowledged no sooner than this.
+     */
+    long LEASE_MILLIS = 1_500;
+
     /** The newest catalog that this node has read. It never goes backward. */
     Catalog current();
 
@@ -23,9 +29,14 @@ public interface CatalogService {
         return 0;
     }
 
-    /** Until a node has joined it is told of no change, so it must read the catalog for each request. */
+    /** False unless it has been a live member without a break since it last read the catalog. */
     default boolean hearsOfChanges() {
         return true;
+    }
+
+    /** How old a read of the catalog may be while it does not hear of changes. It is 0 if the others may not know of this node. */
+    default long leaseMillis() {
+        return 0;
     }
 
     /** Completes with a catalog that was the latest at some instant after this call. Concurrent calls share a read. */
@@ -46,6 +57,15 @@ public interface CatalogService {
     /** The listener runs after each new catalog, and must not block. */
     void onChange(Consumer<Catalog> listener);
 
-    /** A change that is stored, and whether every live node confirmed that it has it. */
-    record Change(boolean acknowledged) {}
+    /**
+     * A change that is stored.
+     *
+     * @param acknowledged whether every live node confirmed that it has it
+     * @param missesAbsent whether an absent node did not, which may be running all the same
+     */
+    record Change(boolean acknowledged, boolean missesAbsent) {
+        public Change(boolean acknowledged) {
+            this(acknowledged, false);
+        }
+    }
 }

@@ -10,11 +10,13 @@ import io.sluice.shard.Freshness;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog for the rest of a node: callable from any thread, with each change pushed to the other nodes. */
@@ -27,7 +29,25 @@ public final class SharedCatalog implements CatalogService {
     private static final long RETRY_MILLIS = 1_000;
 
     /** The members to tell of a change. An absent one may be starting or stopping, and answering requests meanwhile. */
-    public record Audience(List<String> live, List<String> absent) {}
+    public record Audience(List<String> live, List<String> absent) {
+        /** That of a node that is no member. */
+        public static final Audience NONE = new Audience(List.of(), List.of());
+
+        private long fingerprint() {
+            CRC32C crc = new CRC32C();
+            crc.update(new Encoder().strings(live).toBytes());
+            return crc.getValue();
+        }
+    }
+
+    /** What this node knows of its own membership. */
+    public interface Footing {
+        /** Whether the controller has vouched for it within the lease. */
+        boolean isLiveMember();
+
+        /** Whether it is taken to be in the others' audience, live or absent. */
+        boolean isKnown();
+    }
 
     /** Changes that were stored together are told together. */
     private record Telling(CatalogDelta delta, CompletableFuture<Change> outcome) {
@@ -47,6 +67,7 @@ public final class SharedCatalog implements CatalogService {
     /** The latest of those joins after which the catalog has been read. */
     private volatile long caughtUp = -1;
 
+    private volatile @Nullable Footing footing;
     private @Nullable Telling lastTold;
 
     /** {@code retirement} runs on a fiber, and returns once the shards can take no more writes. */
@@ -84,7 +105,20 @@ public final class SharedCatalog implements CatalogService {
 
     @Override
     public boolean hearsOfChanges() {
-        return caughtUp == joins.get();
+        Footing known = footing;
+        // In this order, since a return is counted before it shows in the footing.
+        return (known == null || known.isLiveMember()) && caughtUp == joins.get();
+    }
+
+    @Override
+    public long leaseMillis() {
+        Footing known = footing;
+        return known != null && known.isKnown() ? LEASE_MILLIS : 0;
+    }
+
+    /** Without one, a node that has joined is taken to stay a member. */
+    public void standOn(Footing next) {
+        footing = next;
     }
 
     /** This node has become a live member, for the first time or again, and may have missed changes. */
@@ -134,11 +168,17 @@ public final class SharedCatalog implements CatalogService {
         stored.onChange(listener);
     }
 
-    /** It may have to read the changes before this one from the store. */
-    private boolean learn(byte[] delta) {
+    /**
+     * It may have to read the changes before this one from the store. It confirms only to a sender that counts the same nodes as
+     * live, since one with an older layout would leave out a node that has just joined.
+     */
+    private boolean learn(byte[] message) {
         try {
-            stored.learn(fibers.call(() -> CatalogDelta.fromBytes(delta)));
-            return true;
+            Decoder in = new Decoder(message);
+            long sendersAudience = in.number();
+            stored.learn(fibers.call(() -> CatalogDelta.fromBytes(in.bytes())));
+            Audience own = audience.get();
+            return own.live().isEmpty() || own.fingerprint() == sendersAudience;
         } catch (SluiceException _) {
             return false;
         }
@@ -151,14 +191,24 @@ public final class SharedCatalog implements CatalogService {
     }
 
     private Change tell(CatalogDelta delta) {
-        byte[] message = fibers.call(delta::toBytes);
         Audience nodes = audience.get();
+        byte[] message = fibers.call(() ->
+                new Encoder().number(nodes.fingerprint()).bytes(delta.toBytes()).toBytes());
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
-        fibers.waitFor(Broadcast.call(transport, nodes.absent(), CHANGED, message), ABSENT_PATIENCE_MILLIS);
-        long learned = fibers.await(live).values().stream()
+        var absent = Broadcast.call(transport, nodes.absent(), CHANGED, message);
+        fibers.waitFor(absent, ABSENT_PATIENCE_MILLIS);
+        return new Change(
+                !nodes.live().isEmpty()
+                        && confirmations(fibers.await(live)) == nodes.live().size(),
+                !nodes.absent().isEmpty()
+                        && (!absent.isDone()
+                                || confirmations(absent.join()) < nodes.absent().size()));
+    }
+
+    private static long confirmations(Map<String, byte[]> replies) {
+        return replies.values().stream()
                 .filter(reply -> new Decoder(reply).flag())
                 .count();
-        return new Change(learned == nodes.live().size());
     }
 
     /** What callers do next may take long, and must not hold up the protocol. */

@@ -19,7 +19,8 @@ public enum Envelope {
     MANIFEST('M'),
     BUNDLE('B'),
     SNAPSHOT('S'),
-    BORROWED('R');
+    BORROWED('R'),
+    ROLL('N');
 
     private static final int HEADER_BYTES = 4;
 

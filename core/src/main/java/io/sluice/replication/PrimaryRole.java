@@ -85,7 +85,8 @@ final class PrimaryRole implements Takeover.Order {
     }
 
     void onLayout() {
-        if (tenure != null && order() == null) tenure.release();
+        // A deletion must not wait for a controller to drop the shard, or it would seal this node's writer.
+        if (tenure != null && (order() == null || node.host().isDeleted(shard))) tenure.release();
         layouts.announce();
     }
 

@@ -97,6 +97,11 @@ public final class Replication {
         follower.reopen(shard);
     }
 
+    /** The catalog has changed, and may have lost an index. */
+    public void onCatalog() {
+        roles.values().forEach(PrimaryRole::onLayout);
+    }
+
     private void followLayout() {
         Layout layout = node.cluster().layout();
 

@@ -51,6 +51,9 @@ final class Agent implements AutoCloseable {
     private volatile Layout layout = Layout.NONE;
     private volatile long highestEpoch;
     private volatile long probedAtNanos = System.nanoTime();
+    private volatile long ledAtNanos = System.nanoTime();
+    private volatile long storeFailingMillis;
+    private volatile Host host = Host.NONE;
 
     // Only the thread uses these.
     private @Nullable Report lastReport;
@@ -67,6 +70,26 @@ final class Agent implements AutoCloseable {
         this.addresses = addresses;
         this.status = status;
         this.onShare = onShare;
+    }
+
+    void serve(Host node) {
+        host = node;
+    }
+
+    Host host() {
+        return host;
+    }
+
+    /** The layout, which names no controller once none has been at work here for as long as an election takes. */
+    Layout layoutAsHeard() {
+        Layout last = layout;
+        boolean led = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ledAtNanos) < FailureTimers.STANDARD.dropped();
+        return led ? last : new Layout(last.epoch(), last.version(), "", last.nodes(), last.shards());
+    }
+
+    /** As in its last report. */
+    long storeFailingMillis() {
+        return storeFailingMillis;
     }
 
     void start() {
@@ -141,6 +164,9 @@ final class Agent implements AutoCloseable {
         accept(probe.deltas());
         nudged.set(false);
         Report base = lastReport != null && lastReport.number() == probe.knownReport() ? lastReport : null;
+        boolean led = probe.inOffice() && probe.epoch() >= layout.epoch();
+        if (led) ledAtNanos = probedAtNanos;
+        host.onProbe(led && base != null);
         long number = lastReport == null ? self.incarnation() : lastReport.number() + 1;
         lastReport = new Report(
                 number,
@@ -150,6 +176,7 @@ final class Agent implements AutoCloseable {
                 leaving.get(),
                 addresses.unreachable(),
                 StatusDelta.forController(status.get()));
+        storeFailingMillis = lastReport.status().storeFailingMillis();
         return lastReport.toBytes(base);
     }
 

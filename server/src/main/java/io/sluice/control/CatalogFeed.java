@@ -42,6 +42,10 @@ final class CatalogFeed {
                         thread);
     }
 
+    boolean isFresh() {
+        return fresh;
+    }
+
     void feed(Planner planner) {
         Catalog current = catalog.current();
         if (!fresh || current.version() == fedVersion) return;

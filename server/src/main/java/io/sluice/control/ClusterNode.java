@@ -13,9 +13,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** This node's part in the cluster: an {@link Agent} that obeys the controller, and the {@link Office} that may make it one. */
 public final class ClusterNode implements ClusterView, AutoCloseable {
+    private final Registration self;
     private final String name;
     private final Transport transport;
     private final Agent agent;
@@ -36,11 +38,12 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
         long incarnation = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
         var self = new Registration(
                 settings.name(), settings.zone(), settings.httpUrl(), settings.transportAddress(), incarnation);
+        this.self = self;
         this.name = settings.name();
         this.transport = transport;
         this.agent = new Agent(self, transport, addresses, status, onShare);
         this.office = new Office(settings, self, transport, addresses, catalog, agent);
-        this.admin = new AdminClient(transport, agent::layout, name);
+        this.admin = new AdminClient(transport, agent::layoutAsHeard, name);
     }
 
     /**
@@ -49,6 +52,12 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
      * @throws IllegalStateException if a live node has this one's name
      */
     public void start() {
+        start(Host.NONE);
+    }
+
+    /** As {@link #start()}. */
+    public void start(Host host) {
+        agent.serve(host);
         agent.start();
         AdminClient.serve(transport, office::order);
         office.start();
@@ -65,6 +74,15 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
      */
     public CompletableFuture<Void> leave() {
         return agent.leave();
+    }
+
+    public Registration self() {
+        return self;
+    }
+
+    /** Null unless this node is the controller, and has the backing of the coordinator or of most nodes. */
+    public @Nullable Attendance attendance() {
+        return office.attendance();
     }
 
     public boolean isController() {

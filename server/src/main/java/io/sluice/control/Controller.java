@@ -8,6 +8,7 @@ import io.sluice.cluster.Registration;
 import io.sluice.cluster.plan.Planner;
 import io.sluice.error.SluiceException;
 import io.sluice.transport.AddressBook;
+import io.sluice.transport.FailureTimers;
 import io.sluice.transport.Transport;
 import java.util.HashMap;
 import java.util.List;
@@ -53,6 +54,7 @@ final class Controller implements Prober.Listener {
     private @Nullable Planner planner;
     private @Nullable Outcome outcome;
     private boolean planScheduled;
+    private boolean mayActLately;
     private long plannedAtMillis;
     private Map<String, Registration> lastRegistered = Map.of();
     /** The nodes that have reported since they were last gone, with the run of their process that did. */
@@ -145,6 +147,28 @@ final class Controller implements Prober.Listener {
     @Override
     public long epoch() {
         return campaign.epoch();
+    }
+
+    @Override
+    public boolean isInOffice() {
+        return isPlanning() && mayActLately;
+    }
+
+    /** Null unless it is in office. */
+    @Nullable
+    Attendance attendance() {
+        return planner != null && isInOffice() ? new Attendance(planner.layout(), Map.copyOf(incarnations)) : null;
+    }
+
+    /** Whether it has read the catalog in this term, without which it places no shard. */
+    boolean knowsCatalog() {
+        return catalog.isFresh();
+    }
+
+    /** As far as it has heard. */
+    boolean reachesStore(String node) {
+        Report last = prober.lastReport(node);
+        return last == null || last.status().storeFailingMillis() < FailureTimers.STANDARD.silence() / 2;
     }
 
     @Override
@@ -259,7 +283,8 @@ final class Controller implements Prober.Listener {
         long now = clock.nowMillis();
         plannedAtMillis = now;
         Map<String, Registration> registered = election.registered();
-        if (!mayAct(registered)) return;
+        mayActLately = mayAct(registered);
+        if (!mayActLately) return;
         if (registered != null && prober.detector.isCutOff(now)) {
             end(Outcome.CUT_OFF);
             return;

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this node is the controller. Failing over a controller takes seconds longer than failing over a writer, so a
- * node with primaries passes the election on when it can. A controller that has lost the election works on until its successor
+ * node with primaries passes the election on when it can, and so does one that cannot reach the store. A controller that has lost the election works on until its successor
  * outranks it, so there is no gap.
  */
 final class Office implements AutoCloseable {
@@ -47,6 +47,7 @@ final class Office implements AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
     private volatile boolean held;
     private volatile boolean campaigning;
+    private volatile @Nullable Attendance attendance;
 
     // Only the thread uses these.
     private @Nullable Controller controller;
@@ -85,11 +86,17 @@ final class Office implements AutoCloseable {
         watch.start();
         catalog.onChange(_ -> tickSoon());
         thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = membership.expulsion().thenAccept(agent.host()::onExpelled);
         membership.start();
     }
 
     boolean isHeld() {
         return held;
+    }
+
+    @Nullable
+    Attendance attendance() {
+        return attendance;
     }
 
     boolean isCampaigning() {
@@ -112,6 +119,7 @@ final class Office implements AutoCloseable {
     public void close() {
         thread.shutdownNow();
         held = false;
+        attendance = null;
         membership.close();
     }
 
@@ -136,6 +144,7 @@ final class Office implements AutoCloseable {
         }
         held = controller != null && controller.isPlanning();
         campaigning = controller != null && !held;
+        attendance = controller == null ? null : controller.attendance();
     }
 
     private void retire(Controller ended) {
@@ -149,7 +158,7 @@ final class Office implements AutoCloseable {
         if (now - gaveWayAtNanos >= GIVE_WAY_EVERY_NANOS && anotherWouldDoBetter()) {
             gaveWayAtNanos = now;
             membership.giveWay();
-        } else if (controller == null && now - endedAtNanos >= REST_NANOS) {
+        } else if (controller == null && now - endedAtNanos >= REST_NANOS && mayTakeOffice()) {
             controller = new Controller(
                     settings,
                     agent,
@@ -162,16 +171,32 @@ final class Office implements AutoCloseable {
         }
     }
 
+    private boolean mayTakeOffice() {
+        if (agent.layout().epoch() > 0) return true;
+        Map<String, Registration> registered = membership.registered();
+        return registered != null && agent.host().mayFound(registered);
+    }
+
+    /** One that has read the catalog is told of changes, and can work on for a while. */
+    private boolean isUnfitWithoutStore() {
+        return agent.storeFailingMillis() >= FailureTimers.STANDARD.silence()
+                && (controller == null
+                        || !controller.knowsCatalog()
+                        || catalog.freshness().ageMillis() > CatalogService.MAX_AGE_MILLIS);
+    }
+
     private boolean anotherWouldDoBetter() {
         Layout layout = agent.layout();
         Map<String, Registration> registered = membership.registered();
         if (controller != null && registered == null) return false;
         Set<String> writers = new HashSet<>();
         layout.shards().values().forEach(assignment -> writers.add(assignment.primary()));
-        if (!agent.isLeaving() && !writers.contains(settings.name())) return false;
+        boolean unfit = isUnfitWithoutStore();
+        if (!agent.isLeaving() && !unfit && !writers.contains(settings.name())) return false;
         return layout.nodes().values().stream()
                 .filter(node -> node.alive() && !node.name().equals(settings.name()))
                 .filter(node -> registered == null || registered.containsKey(node.name()))
-                .anyMatch(node -> agent.isLeaving() || !writers.contains(node.name()));
+                .filter(node -> agent.isLeaving() || controller == null || controller.reachesStore(node.name()))
+                .anyMatch(node -> agent.isLeaving() || unfit || !writers.contains(node.name()));
     }
 }

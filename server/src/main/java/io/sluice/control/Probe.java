@@ -8,19 +8,22 @@ import java.util.List;
  * The controller's call to a node.
  *
  * @param epoch the caller's, which it may not have published a layout in yet
+ * @param inOffice whether the caller is at work as the controller, and not campaigning or cut off
  * @param knownReport the number of the node's last report that the controller has, or 0
  * @param requestShare the store requests a second that the node may use, or 0 until that is decided
  * @param deltas encoded {@link io.sluice.cluster.LayoutDelta}s, oldest first, so that each is encoded once for all nodes
  */
-record Probe(long epoch, long knownReport, double requestShare, List<byte[]> deltas) {
+record Probe(long epoch, boolean inOffice, long knownReport, double requestShare, List<byte[]> deltas) {
     static Probe fromBytes(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new Probe(in.number(), in.number(), Double.longBitsToDouble(in.fixedLong()), in.list(Decoder::bytes));
+        return new Probe(
+                in.number(), in.flag(), in.number(), Double.longBitsToDouble(in.fixedLong()), in.list(Decoder::bytes));
     }
 
     byte[] toBytes() {
         return new Encoder()
                 .number(epoch)
+                .flag(inOffice)
                 .number(knownReport)
                 .fixedLong(Double.doubleToLongBits(requestShare))
                 .list(deltas, (delta, out) -> out.bytes(delta))

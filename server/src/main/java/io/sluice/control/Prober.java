@@ -40,6 +40,9 @@ final class Prober {
 
         long epoch();
 
+        /** See {@link Probe#inOffice}. */
+        boolean isInOffice();
+
         /** See {@link Probe#requestShare}. */
         double requestShare(String node);
     }
@@ -102,6 +105,12 @@ final class Prober {
             peers.remove(node);
             detector.forget(node);
         }
+    }
+
+    @Nullable
+    Report lastReport(String node) {
+        Peer peer = peers.get(node);
+        return peer == null ? null : peer.report;
     }
 
     boolean hasTriedAll() {
@@ -171,6 +180,7 @@ final class Prober {
                         Actions.PROBE,
                         new Probe(
                                         listener.epoch(),
+                                        listener.isInOffice(),
                                         known == null ? 0 : known.number(),
                                         listener.requestShare(peer.name),
                                         deltas)

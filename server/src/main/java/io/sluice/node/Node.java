@@ -80,12 +80,12 @@ final class Node {
     private final TcpTransport transport;
     private final SharedCatalog catalog;
     private final ClusterNode cluster;
+    private final Standing standing;
     private final Replication replication;
     private final AdminEndpoints admin;
     private final RestServer server;
     private final Duration stopNotice;
     private volatile boolean stopping;
-    private volatile boolean alive;
 
     Node(NodeCommand options) throws IOException {
         stopNotice = options.stopNotice;
@@ -158,6 +158,8 @@ final class Node {
                 status::current,
                 share -> fibers.start(() -> bucket.budget().setShare(share)));
 
+        standing = new Standing(fibers, cluster, cluster.self(), catalog::onJoined);
+        catalog.standOn(standing);
         Schemas schemas = new Schemas(catalog);
         Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), memory);
         LuceneHost host = new LuceneHost(disk, resources, catalog, primaries, this::onDamage);
@@ -178,7 +180,7 @@ final class Node {
         Gauge.builder("sluice.log.limit.bytes", () -> NodeContext.forBusyShards(context.logBytes()))
                 .description("Unpublished log at which this node holds writes back")
                 .register(meters);
-        LocalCopies copies = new ServedCopies(fibers, replication);
+        LocalCopies copies = new NamedCopies(new ServedCopies(fibers, replication), standing::holdsItsName);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, memory);
         brake.watch(searches.load()::isSearched, searches::gathers, searches.load()::strainNanos);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
@@ -199,6 +201,7 @@ final class Node {
         warmUp.awaitOpeningRounds();
         Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
         fibers.run(replication::start).join();
+        catalog.onChange(_ -> fibers.start(replication::onCatalog));
         fibers.start(storedCatalog::keepFresh);
         LoadWatch load = new LoadWatch(
                 fibers,
@@ -222,9 +225,11 @@ final class Node {
                 new RestServer.Options(options.bind, options.port, security, memory),
                 routes,
                 meters,
-                () -> !stopping && readiness.isReady());
-        cluster.onChange(this::onLayout);
-        cluster.start();
+                () -> !stopping && standing.isKnown() && readiness.isReady());
+        RollCall roll = new RollCall(fibers, bucket);
+        fibers.start(() -> roll.keep(cluster::attendance));
+        fibers.start(() -> roll.consult(standing));
+        cluster.start(new MemberHost(cluster.self(), standing, roll, disk.cluster() != null));
         LOG.info("{} listens at {}", options.name, httpUrl);
     }
 
@@ -270,17 +275,12 @@ final class Node {
     }
 
     private SharedCatalog.Audience audience() {
+        if (standing.state() == Standing.State.REPLACED) return SharedCatalog.Audience.NONE;
         Layout layout = cluster.layout();
         Map<Boolean, List<String>> byAlive =
                 layout.nodes().keySet().stream().collect(Collectors.partitioningBy(layout::isAlive));
         return new SharedCatalog.Audience(
                 byAlive.getOrDefault(true, List.of()), byAlive.getOrDefault(false, List.of()));
-    }
-
-    private void onLayout(Layout layout) {
-        boolean wasAlive = alive;
-        alive = layout.isAlive(cluster.localNode());
-        if (alive && !wasAlive) catalog.onJoined();
     }
 
     private void onDamage(ShardId shard) {

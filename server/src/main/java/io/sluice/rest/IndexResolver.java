@@ -5,6 +5,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.shard.Freshness;
 import io.sluice.source.Wildcards;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +35,9 @@ public final class IndexResolver {
 
     /** For a search that has asked for an older view, and so accepts a catalog as old as that. */
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression, Duration maxStaleness) {
-        return lookUp(expression::openTargets, Math.max(CatalogService.MAX_AGE_MILLIS, maxStaleness.toMillis()));
+        return lookUp(
+                expression::openTargets,
+                maxStaleness.toMillis() > Freshness.LIMIT_MILLIS ? maxStaleness.toMillis() : 0);
     }
 
     /** The one index that a name or alias stands for, to get a document from. */
@@ -49,15 +52,17 @@ public final class IndexResolver {
 
     /** Asks the cached catalog, and the latest one if the answer is a 404. */
     public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question) {
-        return lookUp(question, CatalogService.MAX_AGE_MILLIS);
+        return lookUp(question, 0);
     }
 
-    private <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, long maxAgeMillis) {
+    private <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, long acceptedAgeMillis) {
+        long maxAgeMillis = Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis);
         if (catalogs.freshness().ageMillis() > maxAgeMillis && catalogs.unansweredMillis() >= REFRESH_TIMEOUT_MILLIS)
             return CompletableFuture.failedFuture(unreadable("it does not answer"));
-        boolean mayMissChanges = maxAgeMillis > CatalogService.MAX_AGE_MILLIS;
-        if ((mayMissChanges || catalogs.hearsOfChanges())
-                && catalogs.freshness().ageMillis() <= maxAgeMillis) {
+        boolean told = catalogs.hearsOfChanges();
+        long leaseMillis = Math.max(catalogs.leaseMillis(), acceptedAgeMillis);
+        long ageMillis = catalogs.freshness().ageMillis();
+        if (told ? ageMillis <= maxAgeMillis : ageMillis < leaseMillis) {
             try {
                 return CompletableFuture.completedFuture(question.apply(catalogs.current()));
             } catch (SluiceException e) {

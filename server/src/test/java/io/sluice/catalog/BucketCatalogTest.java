@@ -118,7 +118,25 @@ final class BucketCatalogTest {
         assertThat(stopping.current().version()).isOne();
     }
 
+    @Test
+    void aChangeIsAcknowledgedOnlyByANodeThatKnowsEveryLiveOne() {
+        World world = new World(1);
+        SharedCatalog starting = share(world, "starting", SharedCatalog.Audience.NONE);
+        SharedCatalog behind =
+                share(world, "behind", new SharedCatalog.Audience(List.of("behind", "current"), List.of()));
+        share(world, "current", new SharedCatalog.Audience(List.of("behind", "current", "new"), List.of()));
+        for (SharedCatalog node : List.of(starting, behind)) {
+            CompletableFuture<CatalogService.Change> change = node.update(create("i" + world.now()));
+            world.runFor(2_000);
+            assertThat(change).isCompletedWithValueMatching(told -> !told.acknowledged());
+        }
+    }
+
     private SharedCatalog share(World world, String name, List<String> absent) {
+        return share(world, name, new SharedCatalog.Audience(List.of(name), absent));
+    }
+
+    private SharedCatalog share(World world, String name, SharedCatalog.Audience audience) {
         SimFibers fibers = new SimFibers(world);
         CompletableFuture<BucketCatalog> opening = fibers.supply(() -> open(world, fibers, objects));
         world.runFor(1_000);
@@ -136,8 +154,7 @@ final class BucketCatalogTest {
                 handlers.put(name, handler);
             }
         };
-        return new SharedCatalog(
-                fibers, opening.join(), transport, () -> new SharedCatalog.Audience(List.of(name), absent), _ -> {});
+        return new SharedCatalog(fibers, opening.join(), transport, () -> audience, _ -> {});
     }
 
     @Test

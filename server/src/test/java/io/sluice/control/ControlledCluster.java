@@ -110,7 +110,7 @@ final class ControlledCluster implements AutoCloseable {
 
     /** As if a candidate with that epoch had reached every node, and then died. */
     void announce(long epoch) {
-        byte[] probe = new Probe(epoch, 0, 0, List.of()).toBytes();
+        byte[] probe = new Probe(epoch, false, 0, 0, List.of()).toBytes();
         for (Node node : nodes.values()) node.answer("departed", Actions.PROBE, probe, new CompletableFuture<>());
     }
 

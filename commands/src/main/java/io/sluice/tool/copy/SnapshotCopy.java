@@ -8,6 +8,7 @@ import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
+import io.sluice.format.Roll;
 import io.sluice.format.StoredFile;
 import io.sluice.runtime.Fibers;
 import io.sluice.snapshot.SnapshotContent;
@@ -90,8 +91,10 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
     private Set<String> presentObjects(SnapshotEntry entry) {
         List<String> keys = to.list("");
         for (String key : keys) {
-            boolean copied =
-                    Keys.parseSegmentKey(key) != null || key.startsWith(Keys.SNAPSHOTS) || key.equals(Keys.CATALOG);
+            boolean copied = Keys.parseSegmentKey(key) != null
+                    || key.startsWith(Keys.SNAPSHOTS)
+                    || key.equals(Keys.CATALOG)
+                    || key.equals(Roll.KEY);
             if (!copied) throw inUse("the object " + key);
         }
         BlobStore.Blob catalog = to.get(Keys.CATALOG);

@@ -126,7 +126,7 @@ final class BucketCheck {
     }
 
     private static boolean isPermanent(String key) {
-        return key.matches("catalog|probe|shards/[^/]+/(owner|borrowed)|writers/[^/]+/head");
+        return key.matches("catalog|members|probe|shards/[^/]+/(owner|borrowed)|writers/[^/]+/head");
     }
 
     private void confirmAll(String what, Map<String, Consumer<Set<String>>> looks)

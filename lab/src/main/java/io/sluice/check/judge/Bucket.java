@@ -110,7 +110,8 @@ final class Bucket {
                 || object instanceof Owner
                 || (object instanceof Slot slot && slot.equals(seals.get(slot.writer())))
                 || (object.key().endsWith("/borrowed") && !object.probesTheStore())
-                || object.key().equals("catalog");
+                || object.key().equals("catalog")
+                || object.key().equals("members");
     }
 
     private void store(Head head) {

@@ -165,6 +165,13 @@ public final class NodeEndpoints {
                     }
                 })
                 .toList();
+        // A client that sniffs would replace its nodes with none, and could never ask again.
+        if (layout.nodes().values().stream().noneMatch(Layout.Member::alive)) {
+            throw new SluiceException(
+                    503,
+                    "cluster_manager_not_discovered_exception",
+                    "this node has not joined the cluster, or has left it");
+        }
         return layout.nodes().values().stream()
                 .filter(member ->
                         member.alive() && (patterns.isEmpty() || Wildcards.matchesAny(patterns, member.name())))

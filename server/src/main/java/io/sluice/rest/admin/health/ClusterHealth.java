@@ -61,7 +61,7 @@ public record ClusterHealth(
     }
 
     public boolean hasController() {
-        return layout.epoch() > 0;
+        return !layout.controller().isEmpty();
     }
 
     /** A node's problem counts against every index, since any of them may come to need that node. */

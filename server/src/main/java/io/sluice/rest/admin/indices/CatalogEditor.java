@@ -40,7 +40,12 @@ public final class CatalogEditor {
     private final WriteRouter writes;
 
     /** A change in the bucket, and the indices that may still be taking writes which it forbids. */
-    record Stored(CatalogService.Change change, List<IndexMetadata> narrowed) {}
+    record Stored(CatalogService.Change change, List<IndexMetadata> narrowed) {
+        /** For a change that only adds a name. A node reads the catalog before it calls one missing, so no absent one need be waited out. */
+        Stored ignoringAbsent() {
+            return new Stored(new CatalogService.Change(change.acknowledged()), narrowed);
+        }
+    }
 
     /** Picks, from the catalog before a change, the indices to which the change forbids some writes. */
     interface Narrowing extends Function<Catalog, List<IndexMetadata>> {
@@ -121,16 +126,24 @@ public final class CatalogEditor {
      */
     CompletableFuture<Boolean> acknowledgment(Stored stored, Duration timeout) {
         CompletableFuture<Boolean> known = new CompletableFuture<>();
-        tellUntil(known, stored.change());
+        CompletableFuture<?> leasesOver =
+                new CompletableFuture<>().completeOnTimeout(true, CatalogService.LEASE_MILLIS, TimeUnit.MILLISECONDS);
+        tellUntil(known, stored.change(), leasesOver);
         return known.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .thenCombine(writes.settle(stored.narrowed(), timeout), Boolean::logicalAnd);
     }
 
-    private void tellUntil(CompletableFuture<Boolean> acknowledged, CatalogService.Change last) {
-        if (last.acknowledged()) acknowledged.complete(true);
-        if (acknowledged.isDone()) return;
-        BEFORE_TELLING_AGAIN.execute(() -> catalogs.update(UnaryOperator.identity())
-                .whenComplete((next, failure) -> tellUntil(acknowledged, failure == null ? next : last)));
+    private void tellUntil(
+            CompletableFuture<Boolean> acknowledged, CatalogService.Change last, CompletableFuture<?> leasesOver) {
+        if (last.acknowledged() && last.missesAbsent()) {
+            var _ = leasesOver.thenRunAsync(() -> acknowledged.complete(true));
+        } else if (last.acknowledged()) {
+            acknowledged.complete(true);
+        } else if (!acknowledged.isDone()) {
+            BEFORE_TELLING_AGAIN.execute(() -> catalogs.update(UnaryOperator.identity())
+                    .whenComplete(
+                            (next, failure) -> tellUntil(acknowledged, failure == null ? next : last, leasesOver)));
+        }
     }
 
     private CompletableFuture<Boolean> retire(List<ShardId> shards, Duration timeout) {

@@ -1,0 +1,52 @@
+package io.sluice.format;
+
+import io.sluice.binary.Decoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's nodes, as its controller last counted them. The bucket is the one place that a node can still reach when it
+ * hears from nobody. It is soft state: no write depends on it.
+ *
+ * @param epoch that of the layout which it was taken from
+ * @param version the same
+ * @param challenge 0, or a number put there by a node that wants to know whether this controller still runs
+ */
+public record Roll(long epoch, long version, List<Entry> entries, long challenge) {
+    public static final String KEY = "members";
+
+    /** @param incarnation the run of the node's process that answers the controller, or 0 if none does */
+    public record Entry(String name, String address, boolean alive, long incarnation) {}
+
+    public @Nullable Entry entry(String name) {
+        return entries.stream()
+                .filter(entry -> entry.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public Roll challenged(long number) {
+        return new Roll(epoch, version, entries, number);
+    }
+
+    public byte[] encode() {
+        return Envelope.ROLL.wrap(out -> out.number(epoch)
+                .number(version)
+                .list(
+                        entries,
+                        (entry, _) -> out.string(entry.name())
+                                .string(entry.address())
+                                .flag(entry.alive())
+                                .fixedLong(entry.incarnation()))
+                .fixedLong(challenge));
+    }
+
+    public static Roll decode(byte[] bytes) {
+        Decoder in = Envelope.ROLL.unwrap(bytes);
+        return new Roll(
+                in.number(),
+                in.number(),
+                in.list(_ -> new Entry(in.string(), in.string(), in.flag(), in.fixedLong())),
+                in.fixedLong());
+    }
+}

@@ -1,0 +1,21 @@
+package io.sluice.control;
+
+import io.sluice.cluster.Registration;
+import java.util.Map;
+
+/** What the rest of a node has to do with its membership. No call may block. */
+public interface Host {
+    /** For a node that has no bucket. */
+    Host NONE = new Host() {};
+
+    /** @param confirmsLast whether a controller in office has had the answer to the probe before this one */
+    default void onProbe(boolean confirmsLast) {}
+
+    /** Whether this node, which is elected and has never heard of a controller, may become one. It is asked until it agrees. */
+    default boolean mayFound(Map<String, Registration> registered) {
+        return true;
+    }
+
+    /** This process can never be a member, and should end. */
+    default void onExpelled(String reason) {}
+}

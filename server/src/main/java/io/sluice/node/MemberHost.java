@@ -1,0 +1,60 @@
+package io.sluice.node;
+
+import io.sluice.cluster.Registration;
+import io.sluice.control.Host;
+import io.sluice.format.Roll;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes the controller's probes to a node's {@link Standing}, and ends a process that must not be in the cluster. */
+final class MemberHost implements Host {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberHost.class);
+
+    private final Registration self;
+    private final Standing standing;
+    private final RollCall roll;
+    private final boolean usedDisk;
+    private volatile Map<String, Registration> registered = Map.of();
+    private volatile boolean bucketIsFree;
+    private boolean asking;
+
+    MemberHost(Registration self, Standing standing, RollCall roll, boolean usedDisk) {
+        this.self = self;
+        this.standing = standing;
+        this.roll = roll;
+        this.usedDisk = usedDisk;
+    }
+
+    @Override
+    public void onProbe(boolean confirmsLast) {
+        standing.onProbe(confirmsLast);
+    }
+
+    @Override
+    public boolean mayFound(Map<String, Registration> listed) {
+        registered = listed;
+        if (!asking) roll.fibers().start(this::lookForRivals);
+        asking = true;
+        return bucketIsFree;
+    }
+
+    private void lookForRivals() {
+        List<Roll.Entry> rivals = roll.rivals(self, usedDisk, () -> registered);
+        if (rivals.isEmpty() || standing.state() != Standing.State.JOINING) {
+            bucketIsFree = true;
+        } else {
+            onExpelled("a cluster with another coordinator is running on this bucket, with ["
+                    + rivals.getFirst().name() + "] at " + rivals.getFirst().address()
+                    + ". To join it, give its --coordinator. To replace it, stop its nodes first.");
+        }
+    }
+
+    @Override
+    public void onExpelled(String reason) {
+        LOG.error(reason);
+        // The exit waits for the node's stop, which needs the calling thread.
+        Thread.ofPlatform().name("expulsion").start(() -> System.exit(1));
+    }
+}

@@ -1,0 +1,148 @@
+package io.sluice.node;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.Registration;
+import io.sluice.control.Attendance;
+import io.sluice.format.Roll;
+import io.sluice.format.Stored;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Roll} in the bucket. A controller keeps it, and a node that hears from none consults it. For fibers only. */
+record RollCall(Fibers fibers, Bucket bucket) {
+    private static final long LOOK_MILLIS = 100;
+    private static final long READ_MILLIS = 1_000;
+    private static final long CHECK_MILLIS = 5_000;
+    private static final long PATIENCE_MILLIS = 30_000;
+
+    /** A controller that runs has checked the roll and put it back by then. */
+    private static final long CHALLENGE_MILLIS = CHECK_MILLIS + 3_000;
+
+    /** Its nodes have registered again by then, if this node's coordinator is theirs and has just restarted. */
+    private static final long REGISTER_MILLIS = 15_000;
+
+    /** Stores each change of the members while this node is the controller, and undoes what anybody else writes. */
+    void keep(Supplier<@Nullable Attendance> office) {
+        Roll stored = null;
+        long checkedAt = 0;
+        while (true) {
+            fibers.sleep(LOOK_MILLIS);
+            Attendance attendance = office.get();
+            if (attendance == null) continue;
+            Roll due = rollOf(attendance);
+            try {
+                if (stored != null
+                        && stored.epoch() == due.epoch()
+                        && stored.entries().equals(due.entries())) {
+                    if (fibers.millis() - checkedAt < CHECK_MILLIS) continue;
+                    checkedAt = fibers.millis();
+                    Stored<Roll> found = read();
+                    if (found == null || !found.value().equals(stored)) stored = null;
+                } else {
+                    stored = null;
+                    requests().putWhole(Roll.KEY, BlobStore.Body.of(due.encode()));
+                    stored = due;
+                    checkedAt = fibers.millis();
+                    // A cluster that starts has news all the time.
+                    fibers.sleep(2 * LOOK_MILLIS);
+                }
+            } catch (CancellationException | BlobException _) {
+                fibers.sleep(READ_MILLIS);
+            }
+        }
+    }
+
+    /** Reads it for a node that has joined, whenever no controller calls. */
+    void consult(Standing standing) {
+        while (true) {
+            fibers.sleep(LOOK_MILLIS);
+            if (standing.isProbed() || standing.state() == Standing.State.JOINING) continue;
+            Moment sentAt = Moment.now(fibers);
+            try {
+                Stored<Roll> found = read();
+                standing.onRoll(found == null ? null : found.value(), sentAt);
+            } catch (CancellationException | BlobException _) {
+                // It stays unsure.
+            }
+            fibers.sleep(Math.max(0, READ_MILLIS - LOOK_MILLIS - sentAt.ageMillis()));
+        }
+    }
+
+    /**
+     * The members of a cluster that runs on this bucket under another coordinator, or none. Unless this node was in the last
+     * cluster here, or can see one of its nodes, that takes some seconds to rule out.
+     *
+     * @param usedDisk whether this node's folder has been part of this bucket's cluster
+     * @param registered the nodes that this node's coordinator lists
+     */
+    List<Roll.Entry> rivals(Registration self, boolean usedDisk, Supplier<Map<String, Registration>> registered) {
+        long challenge = fibers.random().nextLong() | 1;
+        long challengedAt = -1;
+        while (true) {
+            try {
+                Stored<Roll> found = read();
+                if (found == null) return List.of();
+                Roll roll = found.value();
+                Roll.Entry own = roll.entry(self.name());
+                if ((usedDisk && own != null && own.address().equals(self.transportAddress()))
+                        || sharesNode(roll, registered.get())) return List.of();
+                if (challengedAt < 0) {
+                    if (requests().write(Roll.KEY, roll.challenged(challenge).encode(), found.unchanged())
+                            instanceof Requests.Outcome.Won) challengedAt = fibers.millis();
+                } else if (roll.challenge() != 0) {
+                    if (fibers.millis() - challengedAt >= CHALLENGE_MILLIS) return List.of();
+                } else if (fibers.millis() - challengedAt >= REGISTER_MILLIS) {
+                    return roll.entries();
+                }
+            } catch (CancellationException | BlobException _) {
+                // It waits for a store that is down, as a start does.
+            }
+            fibers.sleep(READ_MILLIS / 2);
+        }
+    }
+
+    private static boolean sharesNode(Roll roll, Map<String, Registration> registered) {
+        return roll.entries().stream().anyMatch(entry -> {
+            Registration node = registered.get(entry.name());
+            return node != null && node.incarnation() == entry.incarnation();
+        });
+    }
+
+    private static Roll rollOf(Attendance attendance) {
+        Layout layout = attendance.layout();
+        List<Roll.Entry> entries = layout.nodes().values().stream()
+                .map(node -> new Roll.Entry(
+                        node.name(),
+                        node.transportAddress(),
+                        node.alive(),
+                        attendance.incarnations().getOrDefault(node.name(), 0L)))
+                .toList();
+        return new Roll(layout.epoch(), layout.version(), entries, 0);
+    }
+
+    /** A damaged one counts as none, and the controller replaces it. */
+    private @Nullable Stored<Roll> read() {
+        BlobStore.Blob blob = requests().get(Roll.KEY);
+        try {
+            return blob == null ? null : Stored.of(blob, Roll::decode);
+        } catch (CorruptDataException _) {
+            return null;
+        }
+    }
+
+    private Requests requests() {
+        long deadline = fibers.millis() + PATIENCE_MILLIS;
+        return bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline);
+    }
+}

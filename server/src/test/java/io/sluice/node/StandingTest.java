@@ -1,0 +1,78 @@
+package io.sluice.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.FakeView;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.Registration;
+import io.sluice.format.Roll;
+import io.sluice.node.Standing.State;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+final class StandingTest implements Clock {
+    private final FakeView view = new FakeView("self");
+    private int returns;
+    private long now;
+    private final Standing standing =
+            new Standing(this, view, new Registration("self", "", "", "here:1", 7), () -> returns++);
+
+    private void join() {
+        Layout.Member self = new Layout.Member("self", "", "", "here:1", true, false);
+        standing.onProbe(false);
+        view.accept(new Layout(1, 5, "other", new TreeMap<>(Map.of("self", self)), new TreeMap<>()));
+        standing.onProbe(true);
+    }
+
+    private void readRoll(long version, boolean alive, long incarnation) {
+        standing.onRoll(
+                new Roll(1, version, List.of(new Roll.Entry("self", "here:1", alive, incarnation)), 0),
+                Moment.now(this));
+    }
+
+    @Test
+    void aProbeThatWaitedOutAPauseVouchesForNothing() {
+        assertThat(standing.state()).isEqualTo(State.JOINING);
+        join();
+        assertThat(standing.isLiveMember()).isTrue();
+        now += 20_000;
+        standing.onProbe(true);
+        assertThat(standing.state()).isEqualTo(State.UNSURE);
+        assertThat(standing.holdsItsName()).isFalse();
+        int before = returns;
+        standing.onProbe(true);
+        assertThat(standing.isLiveMember()).isTrue();
+        assertThat(returns).as("it reads the catalog again").isGreaterThan(before);
+    }
+
+    @Test
+    void theRollTellsACutFromAMissingController() {
+        join();
+        now += 20_000;
+        readRoll(5, true, 7);
+        assertThat(standing.state()).isEqualTo(State.UNLED);
+        readRoll(4, false, 0);
+        assertThat(standing.state()).as("that roll is older than its layout").isEqualTo(State.UNLED);
+        readRoll(6, false, 0);
+        assertThat(standing.state()).isEqualTo(State.ABSENT);
+        assertThat(standing.isKnown()).isFalse();
+        assertThat(standing.holdsItsName()).isTrue();
+        readRoll(7, true, 8);
+        assertThat(standing.state()).isEqualTo(State.REPLACED);
+        assertThat(standing.holdsItsName()).isFalse();
+    }
+
+    @Override
+    public long millis() {
+        return now;
+    }
+
+    @Override
+    public long wallMillis() {
+        return now;
+    }
+}
