@@ -1,0 +1,13 @@
+# A starting node listed no nodes
+
+**Found by** an independent test of the clients.
+
+**How it showed.** `GET /_nodes/_all/http` gave 200 and an empty list, which ended a sniffing JavaScript client for good.
+
+**Cause.** It listed an empty layout.
+
+**Fix.** A node that knows of no live node answers 503 for `_nodes` and its statistics.
+
+**Cost.** None.
+
+**Test.** `MembersIT.withNoControllerHealthIsRedAndTheWorkGoesOn`.
