@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record Roll(long epoch, long version, List<Entry> entries, long challenge) {
     public static final String KEY = "members";
 
-    /** @param incarnation the run of the node's process that answers the controller, or 0 if none does */
+    /** A node. Its incarnation is the run of its process that answers the controller, or 0 if none does. */
     public record Entry(String name, String address, boolean alive, long incarnation) {}
 
     public @Nullable Entry entry(String name) {

@@ -8,7 +8,7 @@ public interface Host {
     /** For a node that has no bucket. */
     Host NONE = new Host() {};
 
-    /** @param confirmsLast whether a controller in office has had the answer to the probe before this one */
+    /** A probe has come. It confirms the last if a controller in office has had the answer to that one. */
     default void onProbe(boolean confirmsLast) {}
 
     /** Whether this node, which is elected and has never heard of a controller, may become one. It is asked until it agrees. */

@@ -68,7 +68,7 @@ final class Standing implements SharedCatalog.Footing {
         heardAt = previous;
     }
 
-    /** @param roll null if the bucket has none */
+    /** The roll is null if the bucket has none. */
     void onRoll(@Nullable Roll roll, Moment sentAt) {
         reading = new Reading(roll, sentAt);
     }
