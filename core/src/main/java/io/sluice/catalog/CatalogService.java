@@ -24,6 +24,10 @@ public interface CatalogService {
     /** How long ago {@link #current} was known to be the latest. */
     Freshness freshness();
 
+    default boolean isTooOld() {
+        return freshness().ageMillis() > MAX_AGE_MILLIS;
+    }
+
     /** For how long the store has left a read of the catalog unanswered. No other read starts before that one ends. */
     default long unansweredMillis() {
         return 0;

@@ -180,9 +180,7 @@ final class Office implements AutoCloseable {
     /** One that has read the catalog is told of changes, and can work on for a while. */
     private boolean isUnfitWithoutStore() {
         return agent.storeFailingMillis() >= FailureTimers.STANDARD.silence()
-                && (controller == null
-                        || !controller.knowsCatalog()
-                        || catalog.freshness().ageMillis() > CatalogService.MAX_AGE_MILLIS);
+                && (controller == null || !controller.knowsCatalog() || catalog.isTooOld());
     }
 
     private boolean anotherWouldDoBetter() {
