@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Map;
+import java.util.function.Function;
 
 /** A tree of valid JSON whose numbers keep their text. No number type holds them all: an exponent may not even fit an int. */
 public final class ExactTree {
@@ -23,9 +24,18 @@ public final class ExactTree {
     private ExactTree() {}
 
     public static JsonNode of(byte[] json) {
+        return of(json, text -> NODES.rawValueNode(new RawValue(text)));
+    }
+
+    /** For reading values as a field does, which is from their text. */
+    public static JsonNode withDecimalsAsText(byte[] json) {
+        return of(json, NODES::textNode);
+    }
+
+    private static JsonNode of(byte[] json, Function<String, JsonNode> decimals) {
         try (JsonParser parser = LENIENT.createParser(json)) {
             parser.nextToken();
-            return read(parser);
+            return read(parser, decimals);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -68,19 +78,20 @@ public final class ExactTree {
         return new BigDecimal(((RawValue) number.getPojo()).rawValue().toString());
     }
 
-    private static JsonNode read(JsonParser parser) throws IOException {
+    private static JsonNode read(JsonParser parser, Function<String, JsonNode> decimals) throws IOException {
         return switch (parser.currentToken()) {
             case START_OBJECT -> {
                 ObjectNode object = NODES.objectNode();
-                while (parser.nextValue() != JsonToken.END_OBJECT) object.set(parser.currentName(), read(parser));
+                while (parser.nextValue() != JsonToken.END_OBJECT)
+                    object.set(parser.currentName(), read(parser, decimals));
                 yield object;
             }
             case START_ARRAY -> {
                 ArrayNode array = NODES.arrayNode();
-                while (parser.nextToken() != JsonToken.END_ARRAY) array.add(read(parser));
+                while (parser.nextToken() != JsonToken.END_ARRAY) array.add(read(parser, decimals));
                 yield array;
             }
-            case VALUE_NUMBER_FLOAT -> NODES.rawValueNode(new RawValue(parser.getText()));
+            case VALUE_NUMBER_FLOAT -> decimals.apply(parser.getText());
             case VALUE_NUMBER_INT ->
                 parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
                         ? NODES.numberNode(parser.getBigIntegerValue())

@@ -44,7 +44,8 @@ public record ShownField(MappedField field, @Nullable ValueFormat format) {
     /** The same one at a time, for a caller that counts their memory. */
     public void forEachInSource(Schema schema, JsonNode source, Consumer<JsonNode> action) {
         if (field instanceof MappedGeoPoint places) {
-            places.inSource(source).forEach(place -> action.accept(place.toGeoJson()));
+            for (String path : schema.sourcePaths(field))
+                places.inSource(source, path).forEach(place -> action.accept(place.toGeoJson()));
             return;
         }
         schema.sourcePaths(field).stream()

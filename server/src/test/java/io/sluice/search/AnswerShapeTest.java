@@ -68,6 +68,9 @@ class AnswerShapeTest {
             {'min':{'field':'listed','format':'epoch_second','missing':1700000000}} | {'min#a':{'value':1.7E12,'value_as_string':'1700000000'}}
             {'min':{'field':'listed','format':'yyyy-MM','missing':0}} | {'min#a':{'value':0.0,'value_as_string':'1970-01'}}
             {'terms':{'field':'listed','format':'yyyyMMdd','include':[20260301]}} | {'lterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':1772323200000,'key_as_string':'20260301','doc_count':1}]}}
+            {'terms':{'field':'sizes','value_type':'string','missing':'none','include':'[9n].*'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'none','doc_count':2},{'key':'9','doc_count':1}]}}
+            {'terms':{'field':'price','value_type':'string','size':1}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':2,'buckets':[{'key':'10.0','doc_count':1}]}}
+            {'terms':{'field':'sizes','missing':1.5,'size':2}} | {'dterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':3,'buckets':[{'key':1.5,'doc_count':2},{'key':1.0,'doc_count':1}]}}
             {'avg':{'field':'absent'}} | {'avg#a':{'value':null}}
             {'range':{'field':'weight','missing':0.1,'ranges':[{'from':0.1}]}} | {'range#a':{'buckets':[{'key':'0.1-*','from':0.1,'doc_count':4}]}}
             {'range':{'field':'weight','ranges':[{'to':0.100000002},{'from':0.100000002}]}} | {'range#a':{'buckets':[{'key':'*-0.100000002','to':0.100000002,'doc_count':0},{'key':'0.100000002-*','from':0.100000002,'doc_count':1}]}}
@@ -127,6 +130,33 @@ class AnswerShapeTest {
     void aBooleansSortValueMayComeBackAsText() {
         assertThat(SearchRig.ids(client.search("", "{'sort':'sold','search_after':['0']}")))
                 .containsExactly("0", "3");
+    }
+
+    @Test
+    void aFieldThatIsAskedForInTwoFormatsHasBoth() {
+        String body = "{'docvalue_fields':[{'field':'listed','format':'yyyy'},{'field':'listed','format':'MM'}]}";
+        assertThat(client.search("q=title:shoe", body).at("/hits/hits/0/fields"))
+                .isEqualTo(json("{'listed':['2026','01']}"));
+    }
+
+    @Test
+    void aStoredKeywordIsShownAsItWasWritten(@TempDir Path root) throws IOException {
+        try (SearchRig own = new SearchRig(root, 1)) {
+            own.load("{'brand':[19.90,1e3]}");
+            assertThat(own.node("client")
+                            .search("", "{'stored_fields':'brand'}")
+                            .at("/hits/hits/0/fields/brand"))
+                    .isEqualTo(json("['19.90','1e3']"));
+        }
+    }
+
+    @Test
+    void rareTermsBeyondTheShardSizeAreOtherDocuments() {
+        String body = "{'aggs':{'a':{'terms':{'field':'sizes','size':1,'shard_size':1,'min_doc_count':5}}}}";
+        assertThat(client.search("preference=_primary", body)
+                        .at("/aggregations/a/sum_other_doc_count")
+                        .asInt())
+                .isEqualTo(3);
     }
 
     @Test

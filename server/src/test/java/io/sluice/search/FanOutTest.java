@@ -187,6 +187,16 @@ class FanOutTest {
     }
 
     @Test
+    void soDoesAGathererThatMustShowItsBuckets() {
+        client.catalog.holdBack();
+        rig.catalog.replaceMappings(
+                SearchRig.MAPPINGS.replace("\"title\"", "\"added\": {\"type\": \"date\"}, \"title\""));
+        JsonNode answer = client.search("", "{'aggs':{'a':{'terms':{'field':'added','missing':'2026-01-01'}}}}");
+        assertThat(answer.at("/aggregations/a/buckets/0/key_as_string").asText())
+                .isEqualTo("2026-01-01T00:00:00.000Z");
+    }
+
+    @Test
     void searchesGoAroundAPausedNodeAndReturnToIt() {
         String chosen = nodesAnswering(client, "shopper-7").getFirst();
         CompletableFuture<Void> woken = new CompletableFuture<>();

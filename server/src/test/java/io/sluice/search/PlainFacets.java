@@ -110,26 +110,33 @@ record PlainFacets(Function<JsonNode, List<Match>> search) {
     /** Of keywords, by count or by key. */
     private ObjectNode terms(JsonNode definition, List<Match> matches) {
         JsonNode options = definition.get("terms");
-        List<Map.Entry<String, List<Match>>> all =
+        List<Map.Entry<String, List<Match>>> found =
                 group(matches, match -> values(options, match).stream().map(JsonNode::asText)).entrySet().stream()
                         .filter(term ->
                                 term.getKey().matches(options.path("include").asText(".*")))
-                        .filter(term -> term.getValue().size()
-                                >= options.path("min_doc_count").asInt(1))
                         .sorted(Comparator.comparingInt(term ->
                                 options.has("order") ? 0 : -term.getValue().size()))
                         .toList();
+        int least = options.path("min_doc_count").asInt(1);
+        List<Map.Entry<String, List<Match>>> all =
+                found.stream().filter(term -> term.getValue().size() >= least).toList();
         int size = options.get("size").asInt();
+        int rareBeyondShardSize = found.stream()
+                .skip((long) (size * 1.5 + 10))
+                .mapToInt(term -> term.getValue().size())
+                .filter(count -> count < least)
+                .sum();
         return buckets(all.stream()
                         .limit(size)
                         .map(term ->
                                 bucket(definition, term.getValue().stream()).put("key", term.getKey())))
                 .put(
                         "sum_other_doc_count",
-                        all.stream()
-                                .skip(size)
-                                .mapToInt(term -> term.getValue().size())
-                                .sum());
+                        rareBeyondShardSize
+                                + all.stream()
+                                        .skip(size)
+                                        .mapToInt(term -> term.getValue().size())
+                                        .sum());
     }
 
     /** With a whole interval, and without empty buckets. */

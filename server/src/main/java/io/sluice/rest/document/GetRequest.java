@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
+import io.sluice.json.ExactTree;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.ShownField;
@@ -134,7 +135,8 @@ final class GetRequest extends DocumentRequest {
         if (effectiveFilter().enabled())
             Answers.writeSource(out, effectiveFilter().apply(source));
         if (storedFields != null) {
-            ObjectNode fields = stored(storedFields, Objects.requireNonNull(schema), Json.parse(source));
+            ObjectNode fields =
+                    stored(storedFields, Objects.requireNonNull(schema), ExactTree.withDecimalsAsText(source));
             if (!fields.isEmpty()) out.writePOJOField("fields", fields);
         }
         return 200;

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.index.LeafReaderContext;
 
 /** A field's values in one shard, as bucket keys. */
-sealed interface Column permits KeywordColumn, NumberColumn {
+sealed interface Column permits KeywordColumn, NumberColumn, NumberTextColumn {
     Cursor open(LeafReaderContext segment) throws IOException;
 
     /** The key that a value in a request stands for. */

@@ -22,6 +22,9 @@ final class FieldSource {
     private final @Nullable String timeZone;
     private final MappedField standIn;
 
+    /** Whether numbers are taken as keywords. Only {@code terms} shows the difference. */
+    private final boolean asText;
+
     /** The default type is that of an unmapped field when the request gives no {@code value_type}. */
     FieldSource(String aggregationType, JsonOptions options, String defaultType) {
         if (options.get("script") != null)
@@ -35,6 +38,7 @@ final class FieldSource {
         this.pattern = options.text("format");
         this.timeZone = options.text("time_zone");
         this.standIn = StandIns.of(Objects.requireNonNullElse(options.text("value_type"), defaultType));
+        this.asText = aggregationType.equals("terms") && "string".equals(options.text("value_type"));
     }
 
     Column column(Scope scope) {
@@ -48,7 +52,11 @@ final class FieldSource {
             String substitute = missing == null ? null : KeywordColumn.keyOf(field, missing);
             return new KeywordColumn(mapped, substitute, scope.terms());
         }
-        return new NumberColumn(field, mapped != null, field.format(pattern, timeZone), missing, scope);
+        ValueFormat format = field.format(pattern, timeZone);
+        NumberColumn numbers = new NumberColumn(field, mapped != null, format, asText ? null : missing, scope);
+        return asText
+                ? new NumberTextColumn(numbers, field, format, missing == null ? null : missing.asText())
+                : numbers;
     }
 
     NumberColumn numbers(Scope scope) {
@@ -59,6 +67,7 @@ final class FieldSource {
 
     /** The field as an answer shows it. Whole numbers give way to fractions where the indices differ. */
     MappedField shown(Output output) {
+        if (asText) return standIn;
         MappedField shown = null;
         for (Schema schema : output.schemas) {
             MappedField field = schema.field(name);
@@ -68,6 +77,15 @@ final class FieldSource {
             if (shown == null || field.docValues() == DocValues.DOUBLE) shown = field;
         }
         return shown == null ? standIn : shown;
+    }
+
+    /** What the keys of an answer are. A {@code missing} value with a fraction makes doubles of whole numbers. */
+    DocValues keyKind(Output output) {
+        MappedField field = shown(output);
+        if (missing == null || field.docValues() == DocValues.KEYWORD) return field.docValues();
+        ValueFormat format = format(output);
+        double value = format.parse(format.asInDocuments(missing), output.nowMillis);
+        return value == Math.rint(value) ? field.docValues() : DocValues.DOUBLE;
     }
 
     ValueFormat format(Output output) {

@@ -83,7 +83,8 @@ interface TermFilter {
         }
         Automatons.count(automaton.ramBytesUsed());
         return column -> {
-            if (column instanceof KeywordColumn keywords && !keywords.holdsAddresses())
+            if (column instanceof NumberTextColumn
+                    || (column instanceof KeywordColumn keywords && !keywords.holdsAddresses()))
                 return key -> automaton.run((String) key);
             throw SluiceException.illegalArgument(
                     "[" + name

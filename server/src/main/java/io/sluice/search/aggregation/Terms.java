@@ -54,7 +54,7 @@ final class Terms implements Aggregation {
 
     @Override
     public String type(Output output) {
-        return switch (source.shown(output).docValues()) {
+        return switch (source.keyKind(output)) {
             case LONG -> "lterms";
             case UNSIGNED -> "ulterms";
             case DOUBLE -> "dterms";
@@ -211,7 +211,7 @@ final class Terms implements Aggregation {
             List<Map.Entry<Object, Bucket>> top = order.top(buckets, shown, leastCount);
             Postponed.replay(postponed, top);
             postponed.clear();
-            out.number(rest + documentsOutside(top, leastCount));
+            out.number(rest + documentsOutside(top, leastCount) + (whole ? rareBeyondANodesShare() : 0));
             out.number(
                     whole || (buckets.size() <= nodeSize && rest == 0) || top.isEmpty()
                             ? 0
@@ -220,6 +220,17 @@ final class Terms implements Aggregation {
                 Scalars.write(entry.getKey(), out);
                 entry.getValue().writeTo(out, whole);
             });
+        }
+
+        /** Terms under {@code min_doc_count} that a node would not report. They count as other documents, however many nodes answer. */
+        private long rareBeyondANodesShare() {
+            if (minCount <= 1) return 0;
+            long rare = 0;
+            for (Bucket bucket : buckets.values())
+                rare += bucket.count >= nodeMinCount && bucket.count < minCount ? bucket.count : 0;
+            for (Map.Entry<Object, Bucket> reported : order.top(buckets, nodeSize, nodeMinCount))
+                rare -= reported.getValue().count < minCount ? reported.getValue().count : 0;
+            return rare;
         }
 
         private long errorAfter(Bucket last) {
@@ -247,7 +258,7 @@ final class Terms implements Aggregation {
             List<Map.Entry<Object, Bucket>> top = order.top(buckets, size, minCount);
             output.json.writeNumberField("doc_count_error_upper_bound", error);
             output.json.writeNumberField("sum_other_doc_count", unreported + documentsOutside(top, minCount));
-            DocValues kind = source.shown(output).docValues();
+            DocValues kind = source.keyKind(output);
             ValueFormat format = kind == DocValues.KEYWORD || top.isEmpty() ? null : source.format(output);
             output.startBuckets(false);
             for (Map.Entry<Object, Bucket> entry : top) {

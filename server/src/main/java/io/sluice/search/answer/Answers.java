@@ -14,6 +14,7 @@ import io.sluice.search.serve.Lane;
 import io.sluice.shard.Freshness;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs a search and makes its answer. Any thread may call it, and no call blocks. */
 public final class Answers {
@@ -37,11 +38,25 @@ public final class Answers {
         boolean fixed = !search.shards().isEmpty() && search.shards().getFirst().pin() != null;
         Freshness catalogAge = fixed ? () -> 0 : catalog.freshness();
         return Cancellable.then(gatherer.gather(search), gathered -> {
-            Answer answer = new Answer(search, gathered, style, schemasOf(gathered), catalogAge, null);
+            Supplier<Answer> made = () -> new Answer(search, gathered, style, schemasOf(gathered), catalogAge, null);
+            if (lacksAMappingOf(gathered))
+                return Cancellable.then(catalog.refresh().copy(), _ -> costly.submit(_ -> made.get(), () -> {}));
+            Answer answer = made.get();
             return gathered.sizeBytes() <= MAX_INLINE_BYTES
                     ? CompletableFuture.completedFuture(answer)
                     : costly.submit(_ -> answer, () -> {});
         });
+    }
+
+    /** A field that only the shards know would have its buckets shown as those of an unmapped one. */
+    private boolean lacksAMappingOf(Gathered gathered) {
+        if (gathered.aggregations().isEmpty()) return false;
+        Catalog known = catalog.current();
+        for (Gathered.Source source : gathered.sources()) {
+            IndexMetadata index = known.byUuid(source.shard().index().uuid());
+            if (index != null && index.mappingVersion() < source.served().mappingVersion()) return true;
+        }
+        return false;
     }
 
     private List<Schema> schemasOf(Gathered gathered) {

@@ -91,7 +91,11 @@ public final class Relay {
             long laterMillis = part.sent().ageMillis() - spentMillis;
             List<Served> served = part.answer().served().stream()
                     .map(it -> new Served(
-                            it.rank(), it.checkpoint(), it.maxSeqNo(), it.ageOnArrivalMillis() + laterMillis))
+                            it.rank(),
+                            it.checkpoint(),
+                            it.maxSeqNo(),
+                            it.ageOnArrivalMillis() + laterMillis,
+                            it.mappingVersion()))
                     .toList();
             Findings findings = new Findings(
                     passed.isEmpty() ? best : Matches.NONE,

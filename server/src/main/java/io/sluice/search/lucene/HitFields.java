@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.json.ExactTree;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.ShownField;
@@ -12,7 +13,10 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.search.request.HitContents;
 import io.sluice.search.request.HitContents.FieldPattern;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.lucene.index.DocValues;
@@ -29,23 +33,27 @@ final class HitFields {
     private static final int BYTES_PER_CHARACTER = 8;
 
     private final Schema schema;
-    private final Map<String, ShownField> fromDocValues = new LinkedHashMap<>();
+    private final List<ShownField> fromDocValues = new ArrayList<>();
+    private final Map<String, ShownField> stored = new LinkedHashMap<>();
     private final Map<String, ShownField> fromSource = new LinkedHashMap<>();
 
     HitFields(HitContents contents, Schema schema, @Nullable MappedField collapse) {
         this.schema = schema;
-        if (collapse != null) fromDocValues.put(collapse.name(), ShownField.of(collapse, null));
         for (FieldPattern pattern : contents.docValueFields()) {
             schema.refuseOtherMetadata(pattern.pattern(), "[docvalue_fields]");
             for (MappedField field : schema.fieldsMatching(pattern.pattern())) {
                 if (!pattern.pattern().contains("*")) field.requireDocValues();
                 if (field.docValues() != MappedField.DocValues.NONE)
-                    fromDocValues.put(field.name(), ShownField.of(field, pattern.format()));
+                    fromDocValues.add(ShownField.of(field, pattern.format()));
             }
         }
+        if (collapse != null
+                && fromDocValues.stream()
+                        .noneMatch(shown -> shown.field().name().equals(collapse.name())))
+            fromDocValues.addFirst(ShownField.of(collapse, null));
         for (FieldPattern pattern : contents.storedFields()) {
             for (MappedField field : schema.fieldsMatching(pattern.pattern())) {
-                if (field.stored()) fromSource.put(field.name(), ShownField.of(field, pattern.format()));
+                if (field.stored()) stored.put(field.name(), ShownField.of(field, pattern.format()));
             }
         }
         for (FieldPattern pattern : contents.sourceFields()) {
@@ -55,26 +63,30 @@ final class HitFields {
     }
 
     boolean needsSource() {
-        return !fromSource.isEmpty();
+        return !stored.isEmpty() || !fromSource.isEmpty();
     }
 
     /** The values by field name. A field that has none is left out. */
     ObjectNode read(LeafReader segment, int doc, byte[] source, GrowingHold memory) throws IOException {
         ObjectNode fields = Json.object();
-        for (ShownField wanted : fromDocValues.values()) {
-            ArrayNode values = fields.arrayNode();
+        for (ShownField wanted : fromDocValues) {
+            // A field that is asked for again, in another format, gets both.
+            ArrayNode values =
+                    fields.get(wanted.field().name()) instanceof ArrayNode earlier ? earlier : fields.arrayNode();
             forEachDocValue(wanted, segment, doc, value -> add(value, values, memory));
             put(fields, wanted, values);
         }
-        if (needsSource()) {
-            JsonNode tree = Json.parse(source);
-            for (ShownField wanted : fromSource.values()) {
-                ArrayNode values = fields.arrayNode();
-                wanted.forEachInSource(schema, tree, value -> add(value, values, memory));
-                put(fields, wanted, values);
-            }
-        }
+        if (!stored.isEmpty()) read(stored.values(), ExactTree.withDecimalsAsText(source), fields, memory);
+        if (!fromSource.isEmpty()) read(fromSource.values(), Json.parse(source), fields, memory);
         return fields;
+    }
+
+    private void read(Collection<ShownField> all, JsonNode source, ObjectNode fields, GrowingHold memory) {
+        for (ShownField wanted : all) {
+            ArrayNode values = fields.arrayNode();
+            wanted.forEachInSource(schema, source, value -> add(value, values, memory));
+            put(fields, wanted, values);
+        }
     }
 
     /** A format, or many fields of one source value, can make far more text than the document has. */

@@ -13,8 +13,10 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
      *
      * @param ageOnArrivalMillis the age of the checkpoint's proof, less the time that the call has spent on this node. It
      *     may be negative. The gatherer adds the time since it sent the call, so no clocks of two machines are compared.
+     * @param mappingVersion of the mapping that it was searched by
      */
-    public record Served(int rank, CheckpointId checkpoint, long maxSeqNo, long ageOnArrivalMillis) {}
+    public record Served(
+            int rank, CheckpointId checkpoint, long maxSeqNo, long ageOnArrivalMillis, long mappingVersion) {}
 
     /** The reason follows the node's name in a sentence. */
     public record Refusal(int rank, Cause cause, String reason) {
@@ -39,7 +41,7 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
 
     public static NodeAnswer readFrom(Decoder in) {
         return new NodeAnswer(
-                in.list(_ -> new Served(in.count(), CheckpointId.readFrom(in), in.number(), in.number())),
+                in.list(_ -> new Served(in.count(), CheckpointId.readFrom(in), in.number(), in.number(), in.number())),
                 in.list(_ -> new Refusal(in.count(), in.choice(Cause.values()), in.string())),
                 Findings.readFrom(in));
     }
@@ -47,7 +49,7 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
     public void writeTo(Encoder out) {
         out.list(served, (shard, _) -> {
             shard.checkpoint().writeTo(out.number(shard.rank()));
-            out.number(shard.maxSeqNo()).number(shard.ageOnArrivalMillis());
+            out.number(shard.maxSeqNo()).number(shard.ageOnArrivalMillis()).number(shard.mappingVersion());
         });
         out.list(
                 refusals,

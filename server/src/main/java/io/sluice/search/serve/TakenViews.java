@@ -44,7 +44,11 @@ final class TakenViews {
         for (Taken shard : all) {
             ShardView view = shard.view.view();
             served.add(new Served(
-                    shard.ref.rank(), view.checkpoint(), view.maxSeqNo(), shard.freshness.ageMillis() - spentMillis));
+                    shard.ref.rank(),
+                    view.checkpoint(),
+                    view.maxSeqNo(),
+                    shard.freshness.ageMillis() - spentMillis,
+                    shard.index.mappingVersion()));
         }
         return served;
     }
