@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the store's journal into events, decoding objects as docs/stored-formats.md and write-formats.md say. */
 public final class StoreJournal {
     private static final int ENVELOPE_BYTES = 4;
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
     private static final int LARGEST_MANIFEST_BYTES = 1 << 20;
 
     private record Pointer(CheckpointId checkpoint, Event.Place manifest) {}
@@ -92,6 +92,7 @@ public final class StoreJournal {
             case "log" -> {
                 Decoder in = open(line, 'L');
                 boolean seal = in.flag();
+                var _ = seal ? 0 : in.number(); // stored below
                 int plainLength = in.count();
                 Decoder records = plainLength == 0 ? in : new Decoder(Zstd.decompress(in.bytes(), plainLength));
                 events.accept(new Event.Slot(
