@@ -42,6 +42,16 @@ final class Attempt<T> {
     @Nullable
     CompletableFuture<T> run(long patience, @Nullable Long pacedSince) {
         sender.checkWanted();
+        if (sender.priority() != Priority.URGENT || pacedSince == null) return runInTurn(patience, pacedSince);
+        Runnable leave = sender.budget().urgentLines().enter(errand.key(), pacedSince, sender::checkWanted);
+        try {
+            return runInTurn(patience, pacedSince);
+        } finally {
+            leave.run();
+        }
+    }
+
+    private @Nullable CompletableFuture<T> runInTurn(long patience, @Nullable Long pacedSince) {
         sender.budget().acquire(sender.priority(), sender.job(), errand.requests(), sender::checkWanted);
         try {
             if (pacedSince != null)

@@ -34,6 +34,7 @@ public final class RequestBudget {
     private final Fibers fibers;
     private final Pace reads;
     private final Pace writes;
+    private final UrgentLines urgentLines;
     private final Pressure pressure = new Pressure();
     private final Map<Priority, NavigableSet<Waiter>> queues = new EnumMap<>(Priority.class);
 
@@ -53,6 +54,7 @@ public final class RequestBudget {
         this.fibers = fibers;
         this.reads = new Pace(fibers);
         this.writes = new Pace(fibers);
+        this.urgentLines = new UrgentLines(fibers);
     }
 
     public double share() {
@@ -94,6 +96,10 @@ public final class RequestBudget {
     /** S3 caps reads and writes apart, and a proof must not wait behind writes that are all being refused. */
     Pace paceOf(Errand errand) {
         return errand.verb() == Errand.Verb.GET ? reads : writes;
+    }
+
+    UrgentLines urgentLines() {
+        return urgentLines;
     }
 
     /** For requests that are sent without waiting. */

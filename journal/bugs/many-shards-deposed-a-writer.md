@@ -1,0 +1,13 @@
+# Creating 1,000 shards got a healthy writer deposed
+
+**Found by** an independent test of the core.
+
+**How it showed.** The controller took nodes for cut off from the store, failed the writer over, and writes to other indices waited up to 29 s.
+
+**Cause.** Every role and copy read its owner record at once, as an urgent request, and those had no limit. They queued inside the client beside the log, ran out of their second there, and counted as failures of the store.
+
+**Fix.** `UrgentLines` lets 64 urgent requests be under way for all shards' own keys together, and 64 for any other one key, such as the head that a wide hand-over reads for each shard. Time in that line is no part of a try. Requests over a second old have a line apart, so that keys which never answer cannot fill it. With 2,900 shards on three cores, the writer stayed and the longest write took 2.4 s.
+
+**Cost.** A takeover claims 64 shards in each round trip. Each urgent request passes through a map.
+
+**Test.** `UrgentLinesTest`.
