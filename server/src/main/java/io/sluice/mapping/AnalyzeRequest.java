@@ -11,6 +11,7 @@ import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedText;
+import io.sluice.memory.MemoryClaim;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -32,6 +33,8 @@ public final class AnalyzeRequest {
     /** In the tree, and twice in the answer. */
     private static final int COPIES_OF_A_TOKEN = 3;
 
+    private static final int BYTES_FOR_A_TOKEN = 500;
+
     /** An analyzer, and the positions that it leaves empty between the values of an array. */
     private record Analysis(Analyzer analyzer, int positionGap) {}
 
@@ -39,17 +42,23 @@ public final class AnalyzeRequest {
 
     /** The schema is that of the index in the path, if there is one. */
     public static ObjectNode answer(@Nullable Schema schema, JsonNode request) {
+        return answer(schema, request, MemoryClaim.uncounted());
+    }
+
+    /** The same, with what it makes added to a claim. */
+    public static ObjectNode answer(@Nullable Schema schema, JsonNode request, MemoryClaim memory) {
         var options = new JsonOptions(request, "[_analyze]", SluiceException::illegalArgument);
         options.require("text");
         options.onlyDefault("explain", "false");
         List<String> texts = options.texts("text");
         if (texts.stream().mapToLong(text -> text.length() + 1).sum() > MAX_LENGTH)
             throw options.error("takes at most " + MAX_LENGTH + " characters");
-        Analysis analysis = analysis(schema, options);
+        Meter meter = Meter.forTexts(memory::add);
+        Analysis analysis = meter.run(() -> analysis(schema, options));
         options.finish();
         ObjectNode response = Json.object();
         try {
-            return Meter.forTexts().run(() -> {
+            return meter.run(() -> {
                 listTokens(analysis, texts, response.putArray("tokens"));
                 return response;
             });
@@ -96,7 +105,8 @@ public final class AnalyzeRequest {
                 while (stream.incrementToken()) {
                     if (tokens.size() == MAX_TOKENS)
                         throw SluiceException.illegalArgument("[_analyze] shows at most " + MAX_TOKENS + " tokens");
-                    Meter.current().addBytes((long) COPIES_OF_A_TOKEN * Character.BYTES * term.length());
+                    Meter.current()
+                            .addBytes(BYTES_FOR_A_TOKEN + (long) COPIES_OF_A_TOKEN * Character.BYTES * term.length());
                     position += increment.getPositionIncrement();
                     ObjectNode token = tokens.addObject()
                             .put("token", term.toString())

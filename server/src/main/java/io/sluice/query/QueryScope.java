@@ -18,7 +18,7 @@ final class QueryScope {
 
     private final Schema schema;
     private final long nowMillis;
-    private final Meter meter = Meter.forQuery();
+    private final Meter meter = Meter.forQuery(Automatons::count);
     private boolean usedNow;
     private int clauses;
     private long automatonBytes;

@@ -8,6 +8,8 @@ import io.sluice.mapping.analysis.Meter;
 import io.sluice.query.QueryCompiler;
 import io.sluice.write.Operations;
 import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -55,6 +57,13 @@ class RunawayAnalysisTest {
         String filters = times(4, SHINGLES) + "," + DROP_ALL;
         assertThat(Meter.forAcceptedDocument(new Meter.Shared(0), _ -> {}).run(() -> parse(filters, WORDS)))
                 .isInstanceOf(ParsedDocument.Fields.class);
+    }
+
+    @Test
+    void aRuleWithThousandsOfSynonymsIsRefused() {
+        String rule = IntStream.range(0, 3_500).mapToObj(n -> "w" + n).collect(Collectors.joining(","));
+        assertRefused(
+                () -> analyze("{'type': 'synonym', 'synonyms': ['" + rule + "']}", "x"), "illegal_argument", "64 MB");
     }
 
     private static String times(int count, String filter) {

@@ -75,11 +75,25 @@ public final class Meter {
 
     /** For texts whose tokens are looked at one by one. A text that is analyzed outside of {@link #run} has one to itself. */
     public static Meter forTexts() {
-        return new Meter(Use.TEXT, new Shared(0), Meter::requireFitForRead);
+        return forTexts(_ -> {});
     }
 
-    public static Meter forQuery() {
-        return new Meter(Use.QUERY, new Shared(0), Meter::requireFitForRead);
+    /** The consumer is told of each further amount of memory that is taken, and may throw. */
+    public static Meter forTexts(LongConsumer claim) {
+        return forRead(Use.TEXT, claim);
+    }
+
+    /** As {@link #forTexts(LongConsumer)}, for a query builder. */
+    public static Meter forQuery(LongConsumer claim) {
+        return forRead(Use.QUERY, claim);
+    }
+
+    private static Meter forRead(Use use, LongConsumer claim) {
+        AtomicLong claimed = new AtomicLong();
+        return new Meter(use, new Shared(0), bytes -> {
+            if (bytes > READ_BYTES) throw refusal("takes more than " + (READ_BYTES >> 20) + " MB");
+            claim.accept(bytes - claimed.getAndSet(bytes));
+        });
     }
 
     /** The consumer is told the document's {@link #bytes} as they grow, and throws to refuse it. */
@@ -164,12 +178,8 @@ public final class Meter {
         if (use != Use.ACCEPTED_DOCUMENT) throw refusal("makes a token of " + length + " characters");
     }
 
-    private static void requireFitForRead(long bytes) {
-        if (bytes > READ_BYTES) throw refusal("takes more than " + (READ_BYTES >> 20) + " MB");
-    }
-
     private static SluiceException refusal(String complaint) {
         return SluiceException.illegalArgument(
-                "analyzing this text " + complaint + ". Shorten it, or use fewer filters that multiply tokens");
+                "the analysis " + complaint + ". Shorten the text, or use fewer filters and synonyms that multiply it");
     }
 }

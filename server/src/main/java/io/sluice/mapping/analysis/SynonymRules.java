@@ -24,6 +24,7 @@ public final class SynonymRules extends SolrSynonymParser {
     /** A key of a stored filter's definition, which users are not shown. */
     public static final String MARK = "lenient_by_entry";
 
+    private static final int BYTES_FOR_A_PAIR = 8;
     private static final CharsRef UNUSABLE = new CharsRef();
 
     private final boolean lenient;
@@ -89,6 +90,8 @@ public final class SynonymRules extends SolrSynonymParser {
 
     @Override
     public void add(CharsRef input, CharsRef output, boolean keepInput) {
+        // A rule maps each of its words to every other. Nothing meters a definition that is stored already.
+        if (Meter.isRunning()) Meter.current().addBytes(BYTES_FOR_A_PAIR);
         if (input.length > 0 && output.length > 0) super.add(input, output, keepInput);
     }
 }

@@ -18,6 +18,7 @@ import io.sluice.rest.admin.cluster.StatusEndpoints;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.indices.AliasEndpoints;
+import io.sluice.rest.admin.indices.AnalyzeEndpoint;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.rest.admin.indices.ForceMergeEndpoint;
 import io.sluice.rest.admin.indices.IndexEndpoints;
@@ -55,6 +56,7 @@ public final class AdminEndpoints {
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
         routes = Stream.of(
                         new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards).routes(),
+                        new AnalyzeEndpoint(resolver, schemas).routes(),
                         new AliasEndpoints(resolver, editor, wildcards).routes(),
                         new SnapshotEndpoints(snapshots, resolver, editor, lifecycle, health, wildcards).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),

@@ -7,7 +7,6 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
-import io.sluice.mapping.AnalyzeRequest;
 import io.sluice.mapping.Schemas;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
@@ -78,11 +77,7 @@ public final class IndexEndpoints {
                         .on("PUT", "/_settings", "/{index}/_settings")
                         .params("preserve_existing", "flat_settings")
                         .body()
-                        .to(this::putSettings),
-                Route.named("indices.analyze", Role.READ)
-                        .on("GET POST", "/_analyze", "/{index}/_analyze")
-                        .body()
-                        .to(this::analyze));
+                        .to(this::putSettings));
     }
 
     static Route.Builder reading(String name) {
@@ -214,15 +209,5 @@ public final class IndexEndpoints {
                 catalog -> expression.indices(catalog).stream()
                         .filter(index -> namesBlock && change.apply(index).writeRefusal() != null)
                         .toList());
-    }
-
-    /** Off the event loop, since building an analyzer and running it can take a while. */
-    private CompletableFuture<RestResponse> analyze(RestRequest request) {
-        ObjectNode body = request.json();
-        String index = request.param("index");
-        if (index == null)
-            return CompletableFuture.supplyAsync(() -> RestResponse.ok(AnalyzeRequest.answer(null, body)));
-        return resolver.single(index)
-                .thenApplyAsync(target -> RestResponse.ok(AnalyzeRequest.answer(schemas.of(target.index()), body)));
     }
 }

@@ -10,6 +10,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.SynonymRules;
 import io.sluice.source.Wildcards;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /**
@@ -82,10 +84,9 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
 
     /** An index with these settings and no aliases. */
     IndexMetadata newIndex(String name, String uuid, long createdMillis, ObjectNode mappings) {
-        IndexMetadata index = applyTo(
-                new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, Json.object(), mappings, 0, Json.object()));
-        Schema.ofNew(index.settings(), index.mappings());
-        return index;
+        return applyTo(
+                new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, Json.object(), mappings, 0, Json.object()),
+                Schema::ofNew);
     }
 
     /** The index with these changes to its settings. */
@@ -103,10 +104,10 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
             }
             if (!preserveExisting || !before.containsKey(name)) after.put(name, value);
         });
-        return after.equals(before) ? index : new IndexSettings(after).applyTo(index);
+        return after.equals(before) ? index : new IndexSettings(after).applyTo(index, Schema::of);
     }
 
-    private IndexMetadata applyTo(IndexMetadata index) {
+    private IndexMetadata applyTo(IndexMetadata index, BiFunction<ObjectNode, ObjectNode, Schema> compiler) {
         int shards = Integer.parseInt(valueOrDefault(Setting.SHARDS));
         if (values.containsKey(Setting.ROUTING_SHARDS)
                 && values.get(Setting.ROUTING_SHARDS).asInt(0) % shards != 0) {
@@ -118,7 +119,10 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
                 .toMillis();
         ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
         SynonymRules.mark(index.settings(), rest);
-        ObjectNode mappings = Schema.of(rest, index.mappings()).mappings();
+        boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
+        Schema schema = newAnalysis
+                ? Meter.forTexts().run(() -> compiler.apply(rest, index.mappings()))
+                : compiler.apply(rest, index.mappings());
         return new IndexMetadata(
                 index.name(),
                 index.uuid(),
@@ -127,7 +131,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
                 replicas,
                 refreshMillis,
                 rest,
-                mappings,
+                schema.mappings(),
                 index.mappingVersion() + 1,
                 index.aliases());
     }
