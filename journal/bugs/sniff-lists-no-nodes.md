@@ -6,7 +6,7 @@
 
 **Cause.** It listed an empty layout.
 
-**Fix.** A node that knows of no live node answers 503 for `_nodes` and its statistics.
+**Fix.** A node that knows of no live node answers 503 for `_nodes` and its statistics. So does one that has not joined when it is asked to list or close scrolls and points in time.
 
 **Cost.** None.
 

@@ -99,6 +99,9 @@ final class MembersIT {
                 assertThatCode(() -> cluster.callOn(controller, "GET", "/", "")).doesNotThrowAnyException());
         assertThat(cluster.callOn(controller, "GET", "/_nodes/_all/http", "").status())
                 .isEqualTo(503);
+        assertThat(cluster.callOn(controller, "GET", "/_search/point_in_time/_all", "")
+                        .status())
+                .isEqualTo(503);
         assertThat(acknowledges(controller, "PUT", "/items/_alias/shop?timeout=1s", ""))
                 .isFalse();
         cluster.start("coordinator-1");

@@ -18,13 +18,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -89,7 +87,9 @@ final class Dispatcher {
                         },
                         executorFor(writes))
                 .thenCompose(token -> redirects > 0 && writes.stream().anyMatch(Dispatcher::isMisdirected)
-                        ? send(writes, redirect(writes), sender, redirects - 1).thenApply(token::merge)
+                        ? redirect(writes)
+                                .thenCompose(again -> send(writes, again, sender, redirects - 1))
+                                .thenApply(token::merge)
                         : CompletableFuture.completedFuture(token));
     }
 
@@ -98,28 +98,27 @@ final class Dispatcher {
     }
 
     /** Looks the names of misdirected writes up again. It creates no index, since the one that is missing was just deleted. */
-    private Map<String, CompletableFuture<IndexTarget>> redirect(List<WriteRequest> writes) {
+    private CompletableFuture<Map<String, CompletableFuture<IndexTarget>>> redirect(List<WriteRequest> writes) {
         CompletableFuture<Catalog> latest = resolver.latest();
-        Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
-        Set<String> writtenLater = new HashSet<>();
-        for (WriteRequest write : writes.reversed()) {
-            if (write.outcome instanceof Outcome.Written) writtenLater.add(write.id);
-            if (!isMisdirected(write)) continue;
-            write.unresolve();
-            if (writtenLater.contains(write.id)) {
-                write.fail(new SluiceException(
-                        503,
-                        "unavailable_shards_exception",
-                        "the write was not saved: [" + write.index
-                                + "] changed while it was on its way, and it could now undo a later item with its id"));
-            } else {
-                targets.computeIfAbsent(
-                        write.index,
-                        name -> latest.thenApply(
-                                catalog -> IndexResolver.forWrite(catalog, name).requireWritable()));
-            }
-        }
-        return targets;
+        return latest.handleAsync(
+                (_, _) -> {
+                    Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
+                    BulkOrder order = new BulkOrder(writes);
+                    for (WriteRequest write : writes) {
+                        if (isMisdirected(write)) {
+                            write.unresolve();
+                            CompletableFuture<IndexTarget> target = targets.computeIfAbsent(
+                                    write.index,
+                                    name -> latest.thenApply(catalog -> IndexResolver.forWrite(catalog, name)
+                                            .requireWritable()));
+                            if (!target.isCompletedExceptionally())
+                                order.check(write, target.join().index().name());
+                        }
+                        order.pass(write);
+                    }
+                    return targets;
+                },
+                executorFor(writes));
     }
 
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {

@@ -207,6 +207,7 @@ public final class FixedViews {
 
     /** Completes with whether it was open. */
     public CompletableFuture<Boolean> close(String id, Kind kind) {
+        requireJoined();
         if (!cluster.layout().nodes().containsKey(ViewId.parse(id, kind).home()))
             return CompletableFuture.completedFuture(false);
         return callHome(id, kind, CLOSE, new Encoder().string(viewOf(id, kind)).number(kind.ordinal()), CALL_TIMEOUT)
@@ -215,6 +216,7 @@ public final class FixedViews {
 
     /** Those of every live node. */
     public CompletableFuture<List<Description>> list(Kind kind) {
+        requireJoined();
         byte[] request = new Encoder().number(kind.ordinal()).toBytes();
         CompletableFuture<List<Description>> all = CompletableFuture.completedFuture(List.of());
         for (Layout.Member node : cluster.layout().nodes().values()) {
@@ -235,11 +237,16 @@ public final class FixedViews {
     private CompletableFuture<byte[]> callHome(
             String id, Kind kind, Transport.Action action, Encoder request, Duration timeout) {
         String home = ViewId.parse(id, kind).home();
+        requireJoined();
+        if (!cluster.layout().nodes().containsKey(home)) throw Task.Lease.missing(id);
+        return transport.call(home, action, request.toBytes(), timeout);
+    }
+
+    /** Until then its layout is empty, which would pass for a cluster with no views. */
+    private void requireJoined() {
         if (cluster.layout().epoch() == 0)
             throw new SluiceException(
                     503, "cluster_manager_not_discovered_exception", "this node has not joined the cluster yet");
-        if (!cluster.layout().nodes().containsKey(home)) throw Task.Lease.missing(id);
-        return transport.call(home, action, request.toBytes(), timeout);
     }
 
     private OpenView find(String id, Kind kind) {

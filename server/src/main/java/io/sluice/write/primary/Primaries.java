@@ -18,6 +18,7 @@ import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
 import io.sluice.transport.Transport;
 import io.sluice.write.message.Envelope;
+import io.sluice.write.message.Postmark;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
@@ -100,7 +101,15 @@ public final class Primaries implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> handleCall(byte[] request) {
-        List<Envelope> envelopes = new Decoder(request).list(Envelope::readFrom);
+        Decoder in = new Decoder(request);
+        List<Envelope> envelopes = in.list(Envelope::readFrom);
+        long nowMillis = scheduler.wallMillis();
+        if (!Postmark.isCurrent(in.fixedLong(), nowMillis)) {
+            return CompletableFuture.completedFuture(new Encoder()
+                    .list(envelopes, (_, out) -> new ShardReply.NotHere().writeTo(out))
+                    .fixedLong(nowMillis)
+                    .toBytes());
+        }
         MemoryClaim claim = budget.open();
         List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
         for (Envelope envelope : envelopes) replies.add(capacity.admit(envelope, claim, () -> handle(envelope, claim)));

@@ -12,6 +12,7 @@ import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import io.sluice.write.message.Envelope;
+import io.sluice.write.message.Postmark;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.time.Duration;
@@ -43,6 +44,9 @@ final class Courier implements AutoCloseable {
     private final Scheduler scheduler;
     /** By request. A call is answered as a whole, so one that mixed requests would make a write wait for a merge. */
     private final Map<Long, List<Delivery>> open = new ConcurrentHashMap<>();
+
+    /** By how much the wall clock of each node that has turned a {@link Postmark} away is ahead of this one's. */
+    private final Map<String, Long> clocksAhead = new ConcurrentHashMap<>();
 
     private final AtomicLong requests = new AtomicLong();
     private volatile boolean closed;
@@ -135,24 +139,29 @@ final class Courier implements AutoCloseable {
             timeoutMillis = Math.max(timeoutMillis, attempt.delivery().remainingMillis());
         }
 
+        private List<ShardReply> read(byte[] bytes) {
+            Decoder in = new Decoder(bytes);
+            List<ShardReply> replies = in.list(ShardReply::readFrom);
+            if (in.remaining() > 0) clocksAhead.put(node, in.fixedLong() - scheduler.wallMillis());
+            return replies;
+        }
+
         void start() {
             byte[] request = new Encoder()
                     .list(attempts, (attempt, out) -> attempt.envelope().writeTo(out))
+                    .fixedLong(scheduler.wallMillis() + clocksAhead.getOrDefault(node, 0L))
                     .toBytes();
             CompletableFuture<byte[]> call =
                     transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));
-            var _ = call.thenApply(bytes -> new Decoder(bytes).list(ShardReply::readFrom))
-                    .whenComplete((replies, failure) -> {
-                        if (failure != null
-                                && Failures.unwrap(failure) instanceof UnreachableException lost
-                                && lost.droppedTheCall())
-                            attempts.forEach(attempt -> attempt.delivery().onLostBy(node));
-                        for (int i = 0; i < attempts.size(); i++) {
-                            settle(
-                                    attempts.get(i),
-                                    failure == null ? replies.get(i) : replyFor(attempts.get(i), failure));
-                        }
-                    });
+            var _ = call.thenApply(this::read).whenComplete((replies, failure) -> {
+                if (failure != null
+                        && Failures.unwrap(failure) instanceof UnreachableException lost
+                        && lost.droppedTheCall())
+                    attempts.forEach(attempt -> attempt.delivery().onLostBy(node));
+                for (int i = 0; i < attempts.size(); i++) {
+                    settle(attempts.get(i), failure == null ? replies.get(i) : replyFor(attempts.get(i), failure));
+                }
+            });
             // A paused node never answers, so let go of the call once its requests were answered elsewhere.
             var _ = Delivery.all(
                             attempts.stream().map(Delivery.Attempt::delivery).toList())

@@ -33,6 +33,8 @@ import io.sluice.write.message.ShardRequest;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +50,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -412,5 +415,39 @@ class WriteRouterTest {
         if (saved) assertThat(write.join().getFirst()).isInstanceOf(Outcome.Written.class);
         else assertThat(reason(write)).contains("may have been saved", "sent to no other");
         assertThat(link.records).hasSize(saved ? 1 : 0);
+    }
+
+    @Test
+    void aCallThatWasHeldUpForMinutesIsNotAppliedButAWrongClockIsNoObstacle() {
+        Transport.Handler primaries = handlers.get("a");
+        Function<byte[], CompletableFuture<byte[]>> elevenMinutesLater = request -> {
+            ByteBuffer call = ByteBuffer.wrap(request.clone());
+            int postmark = request.length - Long.BYTES;
+            return primaries.handle(
+                    "router",
+                    call.putLong(postmark, call.getLong(postmark) - 660_000).array());
+        };
+        List<byte[]> held = new CopyOnWriteArrayList<>();
+        handlers.put("a", (_, request) -> {
+            held.add(request);
+            return CompletableFuture.completedFuture(new Encoder()
+                    .list(List.of(new ShardReply.Refused("full")), ShardReply::writeTo)
+                    .toBytes());
+        });
+        send(index("x", "{}")).join();
+        assertThat(new Decoder(elevenMinutesLater.apply(held.getFirst()).join()).list(ShardReply::readFrom))
+                .containsExactly(new ShardReply.NotHere());
+        assertThat(link.records).isEmpty();
+
+        handlers.put("a", primaries);
+        Scheduler slowClock = (Scheduler) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Scheduler.class},
+                (_, method, arguments) -> method.getName().equals("wallMillis")
+                        ? (Object) (System.currentTimeMillis() - 3_600_000)
+                        : method.invoke(Scheduler.system(), arguments));
+        router.close();
+        router = new WriteRouter(catalog, views.getLast(), new Network("router"), slowClock, MemoryBudget.UNLIMITED);
+        assertThat(send(index("x", "{}")).join()).containsExactly("CREATED v1 s0 t1");
     }
 }
