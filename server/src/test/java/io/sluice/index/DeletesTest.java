@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.shard.Snapshot;
@@ -73,7 +74,7 @@ class DeletesTest extends ShardTestBase {
         Snapshot good = refresh();
         String name = firstSegment(good).name();
         for (byte[] state : List.of(
-                new byte[] {3, 0},
+                new byte[] {Formats.CURRENT + 1, 0},
                 new ReaderState(List.of(ReaderState.Segment.asWritten(name).withDeletes(2, null, new byte[] {3})))
                         .encode(),
                 new ReaderState(List.of(ReaderState.Segment.asWritten(name).withDeletes(1, null, new byte[] {10})))
