@@ -11,6 +11,8 @@ and again at each start.
 JSON before it is compiled, for documents, templates and `PUT _mapping` alike. What is stored already is exempt, but a node
 does not compile a mapping, or open a segment, whose names take over a sixteenth of its heap. That index fails alone, and can be deleted.
 
+Many indices could still add up, so the definitions of all of them may take a quarter of the heap.
+
 **Cost.** One walk over the mapping for each change to it.
 
-**Test.** `MappingSizeTest`.
+**Test.** `MappingSizeTest`, `ChangeBatchTest.definitionsCannotOutgrowTheHeap`.

@@ -79,7 +79,8 @@ final class Extremes {
         long kind = random.nextLong();
         StringBuilder lines = new StringBuilder();
         while (lines.length() < 2_000_000) {
-            String source = below(4) == 0 ? new Extremes(kind).document(bytes) : json("{'text': '" + noise(bytes, 6) + "'}");
+            String source =
+                    below(4) == 0 ? new Extremes(kind).document(bytes) : json("{'text': '" + noise(bytes, 6) + "'}");
             lines.append("{\"index\": {}}\n").append(source).append('\n');
         }
         return lines.toString();
@@ -94,9 +95,12 @@ final class Extremes {
         return json(
                 switch (below(4)) {
                     case 0 -> "{'query': {'match_phrase': {'text': '" + text + "'}}}";
-                    case 1 -> "{'query': {'multi_match': {'query': '" + text + "', 'fields': 'text*', 'type': 'phrase'}}}";
-                    case 2 -> "{'query': {'match': {'text': 'a b c abc'}}, '_source': false, 'highlight': {'fields': {'text': {}}}}";
-                    default -> "{'size': 10000, 'fields': ['*'], 'sort': 'tag', 'aggs': {'t': {'terms': {'field': 'tag', 'size': 65000}}}}";
+                    case 1 ->
+                        "{'query': {'multi_match': {'query': '" + text + "', 'fields': 'text*', 'type': 'phrase'}}}";
+                    case 2 ->
+                        "{'query': {'match': {'text': 'a b c abc'}}, '_source': false, 'highlight': {'fields': {'text': {}}}}";
+                    default ->
+                        "{'size': 10000, 'fields': ['*'], 'sort': 'tag', 'aggs': {'t': {'terms': {'field': 'tag', 'size': 65000}}}}";
                 });
     }
 
@@ -105,7 +109,8 @@ final class Extremes {
         StringBuilder text = new StringBuilder();
         while (text.length() < length) {
             long rank = (long) Math.pow(VOCABULARY, random.nextDouble());
-            text.append(Long.toString(rank * 2_654_435_761L % 2_000_000_011L, 36)).append(' ');
+            text.append(Long.toString(rank * 2_654_435_761L % 2_000_000_011L, 36))
+                    .append(' ');
         }
         return text.toString();
     }

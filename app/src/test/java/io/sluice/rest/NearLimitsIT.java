@@ -3,8 +3,8 @@ package io.sluice.rest;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.launch.TestCluster;
 import io.sluice.launch.Member;
+import io.sluice.launch.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,11 +77,19 @@ final class NearLimitsIT {
                 .ok();
         StringBuilder bulk = new StringBuilder();
         for (int item = 0; item < 2_000; item++)
-            bulk.append("{\"index\": {}}\n{\"text\": \"").append(extremes.prose(1_500)).append("\"}\n");
-        assertThat(cluster.call("POST", "/books/_bulk?refresh=true", bulk.toString()).ok().path("errors").asBoolean())
+            bulk.append("{\"index\": {}}\n{\"text\": \"")
+                    .append(extremes.prose(1_500))
+                    .append("\"}\n");
+        assertThat(cluster.call("POST", "/books/_bulk?refresh=true", bulk.toString())
+                        .ok()
+                        .path("errors")
+                        .asBoolean())
                 .isFalse();
         assertThat(cluster.get("/books/_count").ok().path("count").asInt()).isEqualTo(2_001);
-        cluster.call("POST", "/books/_analyze", "{\"analyzer\": \"typing\", \"text\": \"" + extremes.prose(9_000) + "\"}")
+        cluster.call(
+                        "POST",
+                        "/books/_analyze",
+                        "{\"analyzer\": \"typing\", \"text\": \"" + extremes.prose(9_000) + "\"}")
                 .ok();
     }
 

@@ -11,7 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes that were waiting on one node, which go into the bucket with one write. Each can be refused alone. */
 final class ChangeBatch {
+    /** A change that adds no more is always taken, so that an index can still be closed or blocked. */
+    private static final int SLIGHT_GROWTH_BYTES = 1 << 10;
+
     private final List<Change> changes = new ArrayList<>();
+    private final long maxDefinitionBytes;
+
+    ChangeBatch() {
+        this(Runtime.getRuntime().maxMemory());
+    }
+
+    ChangeBatch(long heapBytes) {
+        maxDefinitionBytes = heapBytes / 4;
+    }
 
     private static final class Change {
         final UnaryOperator<Catalog> function;
@@ -41,6 +53,7 @@ final class ChangeBatch {
             try {
                 Catalog next = change.function.apply(catalog);
                 requireNewVersions(catalog, next);
+                requireRoom(catalog, next);
                 catalog = requireReadable(catalog, next);
                 change.refusal = null;
             } catch (RuntimeException e) {
@@ -60,6 +73,21 @@ final class ChangeBatch {
 
     void fail(RuntimeException cause) {
         changes.forEach(change -> change.outcome.completeExceptionally(cause));
+    }
+
+    /** Every node holds every definition from its start, so more than fit would leave none running to delete them. */
+    private void requireRoom(Catalog before, Catalog after) {
+        long bytes = definitionBytes(after);
+        if (bytes <= maxDefinitionBytes || bytes - definitionBytes(before) <= SLIGHT_GROWTH_BYTES) return;
+        throw SluiceException.rejected("the settings and mappings of all indices would take " + (bytes >> 20)
+                + " MB on every node, and this node's heap has room for " + (maxDefinitionBytes >> 20)
+                + ". Delete some indices, or give the nodes a larger heap");
+    }
+
+    private static long definitionBytes(Catalog catalog) {
+        return catalog.indices().values().stream()
+                .mapToLong(index -> index.definition().heapBytes())
+                .sum();
     }
 
     /** Cleanup takes any other definition of the current version for one that lost a race, though a log might name it. */

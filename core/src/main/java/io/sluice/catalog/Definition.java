@@ -6,6 +6,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.format.Envelope;
 import io.sluice.json.Json;
+import io.sluice.json.JsonSize;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +35,13 @@ public final class Definition {
         }
     }
 
-    private record Content(ObjectNode settings, String mappings, int objects) {
+    private record Content(ObjectNode settings, String mappings, int objects, long heapBytes) {
         Content(ObjectNode settings, String mappings) {
-            this(settings, mappings, (int)
-                    mappings.chars().filter(character -> character == '{').count());
+            this(
+                    settings,
+                    mappings,
+                    (int) mappings.chars().filter(character -> character == '{').count(),
+                    mappings.length() + JsonSize.of(Json.toBytes(settings)).treeBytes());
         }
     }
 
@@ -72,6 +76,11 @@ public final class Definition {
     /** About how many fields it has, or more. It parses nothing. */
     public int width() {
         return content().objects();
+    }
+
+    /** About what it takes on every node, whether or not that compiles it. */
+    long heapBytes() {
+        return content().heapBytes();
     }
 
     boolean isUploaded() {

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ChangeBatchTest {
-    private final ChangeBatch batch = new ChangeBatch();
+    private final ChangeBatch batch = new ChangeBatch(1 << 20);
 
     @Test
     void textThatWouldBeReadBackChangedIsRefusedAlone() {
@@ -29,6 +29,22 @@ class ChangeBatchTest {
 
         assertThat(stored.indices()).containsOnlyKeys("fine");
         for (var outcome : refused) assertThatThrownBy(outcome::join).hasMessageContaining("unpaired surrogate");
+    }
+
+    @Test
+    void definitionsCannotOutgrowTheHeap() {
+        ObjectNode large = Json.object().put("_meta", "x".repeat(100_000));
+        for (String name : List.of("a", "b")) {
+            var _ = create(name, Json.object(), large, Json.object());
+        }
+        var third = create("c", Json.object(), large, Json.object());
+
+        Catalog empty = Catalog.empty(new Random(1));
+        Catalog stored = batch.applyTo(empty);
+        batch.onStored(CatalogDelta.between(empty, stored));
+
+        assertThat(stored.indices()).containsOnlyKeys("a", "b");
+        assertThatThrownBy(third::join).hasMessageContaining("Delete some indices");
     }
 
     private CompletableFuture<CatalogDelta> create(

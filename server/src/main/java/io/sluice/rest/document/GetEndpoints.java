@@ -132,11 +132,8 @@ final class GetEndpoints {
                 .thenCompose(token -> CompletableFuture.supplyAsync(
                         () -> {
                             request.memory().spare(2L * gets.size() * DocumentRequest.ANSWER_BYTES);
-                            request.memory()
-                                    .add(gets.stream()
-                                            .mapToLong(GetRequest::workingBytes)
-                                            .max()
-                                            .orElse(0));
+                            long working = 0;
+                            for (GetRequest get : gets) working = get.claimWorkingMemory(request.memory(), working);
                             return answer.apply(presented == null ? null : presented.merge(token));
                         },
                         threadFor(gets)));

@@ -4,11 +4,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
-import io.sluice.json.ExactTree;
-import io.sluice.json.Json;
+import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
-import io.sluice.mapping.ShownField;
-import io.sluice.mapping.field.MappedField;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestRequest;
 import io.sluice.source.SourceFilter;
 import io.sluice.write.Condition;
@@ -103,13 +101,30 @@ final class GetRequest extends DocumentRequest {
                         + "]");
     }
 
-    /** What filtering its source takes for a moment, if that is much. */
-    long workingBytes() {
+    /**
+     * Claims what reading its source takes for a moment, if that is much. Sources are read one at a time.
+     *
+     * @param held what earlier gets of the request have claimed so
+     * @return the same, with this one
+     */
+    long claimWorkingMemory(MemoryClaim memory, long held) {
         Document found = found();
         byte[] source = found == null ? null : found.source();
-        return source == null || source.length < 64 << 10
-                ? 0
-                : effectiveFilter().workingBytes(source);
+        if (source == null || source.length < 64 << 10) return held;
+        if (storedFields == null) return raise(memory, held, effectiveFilter().workingBytes(source));
+        // The members are paid for first, since they are needed to tell the size of the tree.
+        long members = JsonSize.of(source).treeBytes(0);
+        long most = raise(memory, held, members);
+        return raise(memory, most, members + stored().treeBytes(source));
+    }
+
+    private static long raise(MemoryClaim memory, long held, long needed) {
+        if (needed > held) memory.add(needed - held);
+        return Math.max(held, needed);
+    }
+
+    private StoredFields stored() {
+        return new StoredFields(Objects.requireNonNull(storedFields), Objects.requireNonNull(schema));
     }
 
     /** Naming stored fields turns the source off, unless it is asked for too. */
@@ -135,23 +150,9 @@ final class GetRequest extends DocumentRequest {
         if (effectiveFilter().enabled())
             Answers.writeSource(out, effectiveFilter().apply(source));
         if (storedFields != null) {
-            ObjectNode fields =
-                    stored(storedFields, Objects.requireNonNull(schema), ExactTree.withDecimalsAsText(source));
+            ObjectNode fields = stored().of(source);
             if (!fields.isEmpty()) out.writePOJOField("fields", fields);
         }
         return 200;
-    }
-
-    /** No field is stored apart from the source, so this reads those that are mapped with {@code store} from there. */
-    private static ObjectNode stored(List<String> patterns, Schema schema, JsonNode source) {
-        ObjectNode fields = Json.object();
-        patterns.stream()
-                .flatMap(pattern -> schema.fieldsMatching(pattern).stream())
-                .filter(MappedField::stored)
-                .forEach(field -> {
-                    List<JsonNode> values = ShownField.of(field, null).inSource(schema, source);
-                    if (!values.isEmpty()) fields.putArray(field.name()).addAll(values);
-                });
-        return fields;
     }
 }
