@@ -352,9 +352,10 @@ class FanOutTest {
     void aSearchThatWaitsForASilentNodeFindsACopyThatComesLater() {
         gate("search/", CompletableFuture::new, "b1");
         rig.node("b2").loading = true;
+        rig.node("p").loading = true;
         CompletableFuture<RestResponse> waiting =
-                client.send("search", "preference=_shards:1|_only_nodes:b1,b2&checkpoints=true", "");
-        eventually(() -> assertThat(rig.node("b2")
+                client.send("search", "preference=_shards:1|_prefer_nodes:b1&checkpoints=true", "");
+        eventually(() -> assertThat(rig.node("p")
                         .meters
                         .counter("sluice.search.refusals", "cause", "not_ready")
                         .count())
@@ -368,6 +369,10 @@ class FanOutTest {
         JsonNode answer = client.request("msearch", "", "{}\n{}\n{}\n{'aggs':{'top':{'top_hits':{'size':101}}}}\n");
         assertThat(answer.path("responses").findValuesAsText("status")).containsExactly("200", "400");
         assertFails(client.request("msearch", "", "{}\n{}\n{}\n{'no_such':1}\n"), 400, "no_such");
+        assertFails(
+                client.request("msearch", "rest_total_hits_as_int=true", "{}\n{'track_total_hits':10}\n"),
+                400,
+                "accurate");
     }
 
     @Test

@@ -96,6 +96,15 @@ class FixedViewTest {
         assertThat(client.search("", body).path("hits")).isEqualTo(before);
     }
 
+    @Test
+    void aPointInTimeShowsItsAggregationsByItsOwnMapping() {
+        String body =
+                "{'pit':{'id':" + openPointInTime() + "},'aggs':{'a':{'range':{'field':'since','ranges':[{'to':5}]}}}}";
+        JsonNode before = client.search("", body).path("aggregations");
+        rig.catalog.replaceMappings(SearchRig.MAPPINGS.replace("\"listed\"", "\"since\""));
+        assertThat(client.search("", body).path("aggregations")).isEqualTo(before);
+    }
+
     private JsonNode openPointInTime() {
         return client.request("create_pit", "index=items&keep_alive=1m", "").path("pit_id");
     }

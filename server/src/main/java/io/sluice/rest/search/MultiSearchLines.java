@@ -52,12 +52,14 @@ final class MultiSearchLines {
     }
 
     private static CompletableFuture<RetriedSearch> search(Searches searches, SearchParameters parameters) {
+        SearchBody body;
         try {
-            return CompletableFuture.completedFuture(searches.of(parameters, searches.body(parameters, false), false));
+            body = searches.body(parameters, false);
         } catch (SluiceException e) {
             if (e.status() != 400 || e.type().equals(SYNTAX_ERROR)) throw e;
             return CompletableFuture.failedFuture(e);
         }
+        return CompletableFuture.completedFuture(searches.of(parameters, body, false));
     }
 
     /** Whether the next line is a header. An empty object may be either, and is one if the lines then pair up. */

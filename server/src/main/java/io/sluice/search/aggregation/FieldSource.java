@@ -3,7 +3,6 @@ package io.sluice.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
-import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedField.DocValues;
 import io.sluice.mapping.field.ValueFormat;
@@ -69,9 +68,7 @@ final class FieldSource {
     MappedField shown(Output output) {
         if (asText) return standIn;
         MappedField shown = null;
-        for (Schema schema : output.schemas) {
-            MappedField field = schema.field(name);
-            if (field == null) continue;
+        for (MappedField field : output.fieldsNamed(name)) {
             if (shown != null && (shown.docValues() == DocValues.KEYWORD) != (field.docValues() == DocValues.KEYWORD))
                 throw Scalars.mixedTypes();
             if (shown == null || field.docValues() == DocValues.DOUBLE) shown = field;

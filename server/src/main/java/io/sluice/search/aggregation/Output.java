@@ -2,19 +2,23 @@ package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.ValueFormat;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where one answer's aggregations are rendered. It counts their buckets. */
 public final class Output {
     final JsonGenerator json;
-    final List<Schema> schemas;
     final boolean typedKeys;
     final boolean totalAsInt;
     final LongSupplier nowMillis;
+    private final List<Schema> schemas;
+    private List<Set<String>> unmapped = List.of();
     private int buckets;
 
     /** The schemas are those of every index searched. */
@@ -24,6 +28,23 @@ public final class Output {
         this.typedKeys = typedKeys;
         this.totalAsInt = totalAsInt;
         this.nowMillis = () -> nowMillis;
+    }
+
+    /** Takes these fields of each schema for unmapped, as a view did that is older than they are. */
+    public Output without(List<Set<String>> fieldsOfEach) {
+        unmapped = fieldsOfEach;
+        return this;
+    }
+
+    /** The field in each index that maps it. */
+    List<MappedField> fieldsNamed(String name) {
+        List<MappedField> fields = new ArrayList<>(1);
+        for (int i = 0; i < schemas.size(); i++) {
+            if (!unmapped.isEmpty() && unmapped.get(i).contains(name)) continue;
+            MappedField field = schemas.get(i).field(name);
+            if (field != null) fields.add(field);
+        }
+        return fields;
     }
 
     void countBucket() {

@@ -164,11 +164,12 @@ public record Answer(
         for (byte[] part : gathered.aggregations()) root.add(new Decoder(part));
         json.writeObjectFieldStart("aggregations");
         root.renderChildren(new Output(
-                json,
-                schemas,
-                style.typedKeys(),
-                style.totalAsInt(),
-                search.task().nowMillis()));
+                        json,
+                        schemas,
+                        style.typedKeys(),
+                        style.totalAsInt(),
+                        search.task().nowMillis())
+                .without(List.copyOf(gathered.unmappedByIndex().values())));
         json.writeEndObject();
     }
 

@@ -63,9 +63,7 @@ public final class Answers {
         if (gathered.aggregations().isEmpty()) return List.of();
         schemas.requireRoom(gathered.sources(), source -> source.shard().index().uuid());
         Catalog known = catalog.current();
-        return schemas.ofEach(gathered.sources().stream()
-                .map(source -> source.shard().index())
-                .distinct()
+        return schemas.ofEach(gathered.unmappedByIndex().keySet().stream()
                 .map(ref -> {
                     IndexMetadata index = known.byUuid(ref.uuid());
                     if (index == null) throw SluiceException.indexNotFound(ref.name());

@@ -3,9 +3,14 @@ package io.sluice.search.gather;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Moment;
 import io.sluice.search.hit.Hit;
+import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.ShardRef;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +47,16 @@ public record Gathered(
 
     Gathered withPage(List<Hit> fetched) {
         return new Gathered(total, maxScore, fetched, aggregations, sources, missing, timedOut);
+    }
+
+    /** The indices that answered, each with the aggregated fields that all its shards reported as unmapped. */
+    public SequencedMap<IndexRef, Set<String>> unmappedByIndex() {
+        SequencedMap<IndexRef, Set<String>> indices = new LinkedHashMap<>();
+        for (Source source : sources) {
+            Set<String> unmapped = new HashSet<>(source.served().unmapped());
+            indices.computeIfAbsent(source.shard().index(), _ -> unmapped).retainAll(unmapped);
+        }
+        return indices;
     }
 
     public long sizeBytes() {

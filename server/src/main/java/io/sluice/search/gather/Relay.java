@@ -95,7 +95,8 @@ public final class Relay {
                             it.checkpoint(),
                             it.maxSeqNo(),
                             it.ageOnArrivalMillis() + laterMillis,
-                            it.mappingVersion()))
+                            it.mappingVersion(),
+                            it.unmapped()))
                     .toList();
             Findings findings = new Findings(
                     passed.isEmpty() ? best : Matches.NONE,

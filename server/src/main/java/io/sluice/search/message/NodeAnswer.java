@@ -14,9 +14,15 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
      * @param ageOnArrivalMillis the age of the checkpoint's proof, less the time that the call has spent on this node. It
      *     may be negative. The gatherer adds the time since it sent the call, so no clocks of two machines are compared.
      * @param mappingVersion of the mapping that it was searched by
+     * @param unmapped for a scroll or point in time, the aggregated fields that this mapping lacks, though a later one may not
      */
     public record Served(
-            int rank, CheckpointId checkpoint, long maxSeqNo, long ageOnArrivalMillis, long mappingVersion) {}
+            int rank,
+            CheckpointId checkpoint,
+            long maxSeqNo,
+            long ageOnArrivalMillis,
+            long mappingVersion,
+            List<String> unmapped) {}
 
     /** The reason follows the node's name in a sentence. */
     public record Refusal(int rank, Cause cause, String reason) {
@@ -41,7 +47,8 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
 
     public static NodeAnswer readFrom(Decoder in) {
         return new NodeAnswer(
-                in.list(_ -> new Served(in.count(), CheckpointId.readFrom(in), in.number(), in.number(), in.number())),
+                in.list(_ -> new Served(
+                        in.count(), CheckpointId.readFrom(in), in.number(), in.number(), in.number(), in.strings())),
                 in.list(_ -> new Refusal(in.count(), in.choice(Cause.values()), in.string())),
                 Findings.readFrom(in));
     }
@@ -49,7 +56,10 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
     public void writeTo(Encoder out) {
         out.list(served, (shard, _) -> {
             shard.checkpoint().writeTo(out.number(shard.rank()));
-            out.number(shard.maxSeqNo()).number(shard.ageOnArrivalMillis()).number(shard.mappingVersion());
+            out.number(shard.maxSeqNo())
+                    .number(shard.ageOnArrivalMillis())
+                    .number(shard.mappingVersion())
+                    .strings(shard.unmapped());
         });
         out.list(
                 refusals,

@@ -24,6 +24,7 @@ public final class SearchBody {
     private final SearchRequest request;
     private final Aggregations aggregations;
     private final List<TermsLookup> lookups;
+    private final List<String> aggregatedFields;
     private int automatonBytes;
     private volatile boolean repeats;
 
@@ -39,6 +40,9 @@ public final class SearchBody {
                 this::countAutomaton, () -> Automatons.sharingEffort(() -> Aggregations.parse(options)));
         options.finish();
         this.lookups = TermsLookup.in(json);
+        this.aggregatedFields = aggregations.isEmpty()
+                ? List.of()
+                : json.findValuesAsText("field").stream().distinct().toList();
     }
 
     private void countAutomaton(long size) {
@@ -71,6 +75,11 @@ public final class SearchBody {
 
     public Aggregations aggregations() {
         return aggregations;
+    }
+
+    /** The fields that its aggregations name, and perhaps others. */
+    public List<String> aggregatedFields() {
+        return aggregatedFields;
     }
 
     /** What must be fetched and put into the body before any shard can run it. */

@@ -7,6 +7,7 @@ import io.sluice.index.ShardView;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.NodeAnswer.Served;
 import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,7 @@ final class TakenViews {
     }
 
     /** @param spentMillis how long the call has been on this node */
-    List<Served> served(long spentMillis) {
+    List<Served> served(Task task, long spentMillis) {
         List<Served> served = new ArrayList<>(all.size());
         for (Taken shard : all) {
             ShardView view = shard.view.view();
@@ -48,9 +49,17 @@ final class TakenViews {
                     view.checkpoint(),
                     view.maxSeqNo(),
                     shard.freshness.ageMillis() - spentMillis,
-                    shard.index.mappingVersion()));
+                    shard.index.mappingVersion(),
+                    unmapped(task, open.get(served.size()))));
         }
         return served;
+    }
+
+    private static List<String> unmapped(Task task, OpenShard shard) {
+        if (task.lease() == null || task.after() != null) return List.of();
+        return task.body().aggregatedFields().stream()
+                .filter(name -> shard.schema().field(name) == null)
+                .toList();
     }
 
     void holdForFetch(HeldViews held) {

@@ -62,7 +62,7 @@ final class Copies implements ShardSearcher, LocalCopies {
 
     private NodeAnswer answer(NodeQuery query) {
         List<NodeAnswer.Served> served = query.shards().stream()
-                .map(shard -> new NodeAnswer.Served(shard.rank(), CHECKPOINT, 0, 0, 0))
+                .map(shard -> new NodeAnswer.Served(shard.rank(), CHECKPOINT, 0, 0, 0, List.of()))
                 .toList();
         byte[] json = query.share() == NodeQuery.Share.FETCH_LATER ? Hit.NOT_FETCHED : SOURCE;
         Hit best = new Hit(served.getFirst().rank(), 0, world.random().nextFloat(), List.of(), null, json);
