@@ -42,12 +42,16 @@ final class MembersIT {
             cluster.call("PUT", "/" + index + "/_doc/1?refresh=true", "{}").ok();
         }
         cluster.call("PUT", "/blue/_alias/shop", "").ok();
-        String awake = cluster.primaryOf("blue", 0);
+        String writer = cluster.primaryOf("blue", 0);
+        eventually(() -> assertThat(controller(writer)).isNotIn("", writer));
+        String awake = controller(writer);
         String sleeper = cluster.nodeNames().stream()
-                .filter(node -> !node.equals(awake))
+                .filter(node -> !node.equals(awake) && !node.equals(writer))
                 .findFirst()
                 .orElseThrow();
-        cluster.callOn(sleeper, "GET", "/shop/_search", "").ok();
+        cluster.callOn(sleeper, "GET", "/shop/_doc/1", "").ok();
+        // Its own reads must not bring the change sooner than the get arrives.
+        cluster.storeFaults("{\"clients\": [\"" + sleeper + "\"], \"outage\": \"refuse\"}");
         cluster.pause(sleeper);
         eventually(() -> assertThat(cluster.callOn(awake, "GET", "/_nodes", "")
                         .ok()
@@ -60,6 +64,8 @@ final class MembersIT {
                 CompletableFuture.supplyAsync(() -> cluster.callOn(sleeper, "GET", "/shop/_doc/1", ""));
         Thread.sleep(500);
         cluster.resume(sleeper);
+        Thread.sleep(500);
+        cluster.storeFaults("{}");
         assertThat(get.join().ok().path("_index").asText()).isEqualTo("green");
     }
 
