@@ -8,6 +8,6 @@
 
 **Fix.** Each primary runs the query once and returns the sequence numbers of its matches, as gaps of a byte or two. Pages then read documents by those numbers, and the query never runs again. A scroll would have done too, but it ends when its node does, and sequence numbers outlast a failover.
 
-**Cost.** The choice takes about 18 bytes a match on the primary for a moment, and one or two on the node that was asked, both within the request budget. One that can never fit is a 413 that deletes nothing. Each page scans the shard's `_seq_no` column. Not timed.
+**Cost.** The choice takes about 18 bytes a match on the primary for a moment, and one or two on the node that was asked, both within the request budget, as is the copy of the query that each shard is sent. One that can never fit is a 413 that deletes nothing. Each page scans the shard's `_seq_no` column. Not timed.
 
 **Test.** `ChangingIndicesIT.deleteByQueryKeepsToTheTermsThatItsPrefixStoodForAtFirst`, `MatchChooserTest`.

@@ -24,9 +24,21 @@ public final class IndexResolver {
     private static final long REFRESH_TIMEOUT_MILLIS = 5_000;
 
     private final CatalogService catalogs;
+    private final boolean readsOnce;
+    private @Nullable CompletableFuture<Catalog> onlyRead;
 
     public IndexResolver(CatalogService catalogs) {
+        this(catalogs, false);
+    }
+
+    private IndexResolver(CatalogService catalogs, boolean readsOnce) {
         this.catalogs = catalogs;
+        this.readsOnce = readsOnce;
+    }
+
+    /** One for the names of a request that has arrived. They may be thousands, and all that are missing share one read. */
+    public IndexResolver forOneRequest() {
+        return new IndexResolver(catalogs, true);
     }
 
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression) {
@@ -79,6 +91,15 @@ public final class IndexResolver {
 
     /** The catalog as it is now, or a 503. */
     public CompletableFuture<Catalog> latest() {
+        return readsOnce ? onlyRead() : read();
+    }
+
+    private synchronized CompletableFuture<Catalog> onlyRead() {
+        if (onlyRead == null) onlyRead = read();
+        return onlyRead;
+    }
+
+    private CompletableFuture<Catalog> read() {
         // The read is shared, so the timeout goes on a copy.
         return catalogs.refresh()
                 .copy()

@@ -13,31 +13,32 @@ import org.jspecify.annotations.Nullable;
  * and goes on through a failover.
  */
 public sealed interface Matches {
-    /** Asks for the {@link SeqNos} of all that a search shows, through an alias's filter if there is one. */
-    record OfQuery(JsonNode query, @Nullable JsonNode filter, long nowMillis) implements Matches {}
+    /** Asks for the {@link SeqNos} of all that a search shows, through an alias's filter if there is one. Both are JSON. */
+    record OfQuery(String query, @Nullable String filter, long nowMillis) implements Matches {}
 
     /** Asks for the documents that still have these sequence numbers, without their sources. */
     record Numbered(List<Long> ascending) implements Matches {}
 
     static Matches readFrom(Decoder in) {
         return in.flag()
-                ? new OfQuery(Json.parse(in.bytes()), in.optional(_ -> Json.parse(in.bytes())), in.number())
+                ? new OfQuery(in.string(), in.optionalString(), in.number())
                 : new Numbered(in.list(Decoder::number));
     }
 
     default void writeTo(Encoder out) {
         switch (this) {
-            case OfQuery(JsonNode query, JsonNode filter, long nowMillis) ->
-                out.flag(true)
-                        .bytes(Json.toBytes(query))
-                        .optional(filter, (json, _) -> out.bytes(Json.toBytes(json)))
-                        .number(nowMillis);
+            case OfQuery(String query, String filter, long nowMillis) ->
+                out.flag(true).string(query).optionalString(filter).number(nowMillis);
             case Numbered(List<Long> ascending) -> out.flag(false).list(ascending, (seqNo, _) -> out.number(seqNo));
         }
     }
 
-    /** The most documents that its answer has. */
-    default int size() {
-        return this instanceof Numbered numbered ? numbered.ascending().size() : 1;
+    /** What it and its answer take on their way, but for a query's matches. Every shard is sent the whole query. */
+    default long costBytes() {
+        return switch (this) {
+            case OfQuery(String query, String filter, long _) ->
+                512 + 2L * (query.length() + (filter == null ? 0 : filter.length()));
+            case Numbered(List<Long> ascending) -> 512L * ascending.size();
+        };
     }
 }

@@ -39,6 +39,13 @@ class IndexResolverTest {
     }
 
     @Test
+    void theMissingNamesOfOneRequestShareARead() {
+        IndexResolver names = resolver.forOneRequest();
+        for (int i = 0; i < 100; i++) assertThat(names.single("missing" + i)).isCompletedExceptionally();
+        assertThat(catalog.refreshes).hasValue(1);
+    }
+
+    @Test
     void anIndexIsNotCalledMissingWithoutTheLatestCatalog() {
         catalog.ageMillis = 1_000;
         assertThat(lookUps("other")).allSatisfy(IndexResolverTest::assertRefused);

@@ -1,5 +1,6 @@
 package io.sluice.search;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.Definition;
@@ -16,6 +17,7 @@ import java.util.function.UnaryOperator;
 public final class LaggingCatalog implements CatalogService {
     private final CatalogService latest;
     private volatile Catalog heldBack;
+    public final AtomicInteger refreshes = new AtomicInteger();
     public volatile long ageMillis;
     public volatile long unansweredMillis;
 
@@ -45,6 +47,7 @@ public final class LaggingCatalog implements CatalogService {
 
     @Override
     public CompletableFuture<Catalog> refresh() {
+        refreshes.incrementAndGet();
         if (unansweredMillis > 0) return new CompletableFuture<>();
         heldBack = null;
         return ageMillis > 0 ? CompletableFuture.failedFuture(new IOException("the store is down")) : latest.refresh();

@@ -1,5 +1,6 @@
 package io.sluice.rest.document;
 
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -66,7 +67,7 @@ final class DeleteByQuery {
     private final IndexExpression expression;
     private final Survivors survivors;
     private final MemoryClaim memory;
-    private final JsonNode query;
+    private final String query;
     private final List<String> routing;
     private final long maxDocs;
     private final boolean proceed;
@@ -106,7 +107,7 @@ final class DeleteByQuery {
         this.expression = IndexExpression.explicit(request).withOptions(request);
         this.survivors = new Survivors(resolver, expression);
         this.memory = request.memory();
-        this.query = body.get("query");
+        this.query = text(body.get("query"));
         this.routing = request.routingKeys();
         this.maxDocs = request.number(
                 "max_docs",
@@ -225,9 +226,14 @@ final class DeleteByQuery {
                 : keys.stream()
                         .map(key -> index.shard(Routing.shardOf(index, key)))
                         .distinct();
-        Matches matches = new Matches.OfQuery(query, target.filter(), startMillis);
+        JsonNode filter = target.filter();
+        Matches matches = new Matches.OfQuery(query, filter == null ? null : text(filter), startMillis);
         return ids.map(
                 id -> new Shard(target, id, router.find(index, id, matches).thenApply(this::keep)));
+    }
+
+    private static String text(JsonNode json) {
+        return new String(Json.toBytes(json), StandardCharsets.UTF_8);
     }
 
     private SeqNos keep(ShardReply reply) {

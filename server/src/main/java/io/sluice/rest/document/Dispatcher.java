@@ -61,7 +61,8 @@ final class Dispatcher {
         }
         Queue<FirstWrites> firsts = new ConcurrentLinkedQueue<>();
         Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
-        byIndex.forEach((name, own) -> targets.put(name, resolver.forWrite(name).exceptionallyComposeAsync(failure -> {
+        IndexResolver names = resolver.forOneRequest();
+        byIndex.forEach((name, own) -> targets.put(name, names.forWrite(name).exceptionallyComposeAsync(failure -> {
             if (!Survivors.lostAnIndex(failure)) return CompletableFuture.failedFuture(failure);
             FirstWrites first = new FirstWrites(name, own);
             firsts.add(first);
@@ -124,7 +125,7 @@ final class Dispatcher {
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
         Function<List<Item>, CompletableFuture<WriteRouter.Results>> read =
                 items -> router.execute(items, Refresh.NO, WriteRouter.MAX_WAIT, memory);
-        return get(gets, resolver::single, refreshFirst ? items -> afterRefresh(items, read) : read, MAX_REDIRECTS);
+        return get(gets, resolver.forOneRequest()::single, refreshFirst ? items -> afterRefresh(items, read) : read, MAX_REDIRECTS);
     }
 
     /** A get whose index is deleted under it looks its name up again, since an alias may lead to another by now. */
@@ -142,8 +143,8 @@ final class Dispatcher {
                             gets.stream().filter(Dispatcher::isMisdirected).toList();
                     if (lost.isEmpty() || redirects == 0) return CompletableFuture.completedFuture(token);
                     lost.forEach(GetRequest::unresolve);
-                    CompletableFuture<Catalog> latest = resolver.latest();
-                    return get(lost, name -> latest.thenCompose(_ -> resolver.single(name)), sender, redirects - 1)
+                    IndexResolver names = resolver.forOneRequest();
+                    return get(lost, name -> names.latest().thenCompose(_ -> names.single(name)), sender, redirects - 1)
                             .thenApply(token::merge);
                 });
     }

@@ -71,7 +71,7 @@ public sealed interface ShardRequest {
         return switch (this) {
             case Writes writes -> Operation.costBytes(writes.operations());
             case Reads reads -> Operation.costBytes(reads.operations());
-            case Find find -> 512L * find.matches().size();
+            case Find find -> find.matches().costBytes();
             case AwaitVisible _, Refresh _, Merge _, Stats _, Barrier _ -> 512;
         };
     }

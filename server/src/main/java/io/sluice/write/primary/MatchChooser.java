@@ -1,5 +1,8 @@
 package io.sluice.write.primary;
 
+import java.nio.charset.StandardCharsets;
+import io.sluice.json.Json;
+import io.sluice.json.JsonSize;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.MetadataFields;
@@ -76,8 +79,10 @@ final class MatchChooser {
         return searcher.createWeight(searcher.rewrite(shown.build()), ScoreMode.COMPLETE, 1);
     }
 
-    private static Query compile(JsonNode json, Matches.OfQuery matches, Schema schema) {
-        return QueryCompiler.compile(schema, json, matches.nowMillis()).query();
+    private Query compile(String text, Matches.OfQuery matches, Schema schema) {
+        byte[] json = text.getBytes(StandardCharsets.UTF_8);
+        hold(JsonSize.of(json).treeBytes());
+        return QueryCompiler.compile(schema, Json.parse(json), matches.nowMillis()).query();
     }
 
     private void collect(Weight weight, LeafReaderContext segment) throws IOException {

@@ -49,7 +49,7 @@ class MatchChooserTest {
     }
 
     private static Matches query(String query) {
-        return new Matches.OfQuery(Json.parse(json(query)), null, 0);
+        return new Matches.OfQuery(query.replace('\'', '"'), null, 0);
     }
 
     @Test
@@ -65,6 +65,13 @@ class MatchChooserTest {
         assertThat(page.outcomes())
                 .extracting(found -> ((Outcome.Found) found).document().id())
                 .containsExactly("295", "298", "299");
+    }
+
+    @Test
+    void aLongQueryIsCountedForEveryShardThatGetsIt() {
+        String value = "1".repeat(100_000);
+        assertThat(new ShardRequest.Find(1, query("{'term':{'n':'" + value + "'}}")).costBytes())
+                .isGreaterThan(value.length());
     }
 
     @Test
