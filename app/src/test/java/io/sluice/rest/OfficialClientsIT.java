@@ -43,6 +43,7 @@ import org.opensearch.client.opensearch._types.Result;
 import org.opensearch.client.opensearch._types.SortOrder;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.opensearch.core.search.SearchResult;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /** OpenSearch's own clients, and users with each role, against a cluster with TLS and passwords everywhere. */
@@ -158,12 +159,11 @@ class OfficialClientsIT {
         SearchResponse<Item> first =
                 client.search(search -> search.index(INDEX).size(40).scroll(keep -> keep.time("1m")), Item.class);
         List<Item> seen = new ArrayList<>();
-        List<Hit<Item>> page = first.hits().hits();
-        while (!page.isEmpty()) {
-            page.forEach(hit -> seen.add(hit.source()));
-            page = client.scroll(next -> next.scrollId(first.scrollId()).scroll(keep -> keep.time("1m")), Item.class)
-                    .hits()
-                    .hits();
+        SearchResult<Item> page = first;
+        while (!page.hits().hits().isEmpty()) {
+            page.hits().hits().forEach(hit -> seen.add(hit.source()));
+            String id = page.scrollId();
+            page = client.scroll(next -> next.scrollId(id).scroll(keep -> keep.time("1m")), Item.class);
         }
         assertThat(seen).containsExactlyInAnyOrderElementsOf(ITEMS);
         assertThat(client.clearScroll(clear -> clear.scrollId(first.scrollId())).succeeded())

@@ -1,9 +1,7 @@
 package io.sluice.write;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.json.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

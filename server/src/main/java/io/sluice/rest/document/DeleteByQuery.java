@@ -1,6 +1,5 @@
 package io.sluice.rest.document;
 
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,6 +27,7 @@ import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

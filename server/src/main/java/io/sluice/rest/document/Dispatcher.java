@@ -125,7 +125,11 @@ final class Dispatcher {
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
         Function<List<Item>, CompletableFuture<WriteRouter.Results>> read =
                 items -> router.execute(items, Refresh.NO, WriteRouter.MAX_WAIT, memory);
-        return get(gets, resolver.forOneRequest()::single, refreshFirst ? items -> afterRefresh(items, read) : read, MAX_REDIRECTS);
+        return get(
+                gets,
+                resolver.forOneRequest()::single,
+                refreshFirst ? items -> afterRefresh(items, read) : read,
+                MAX_REDIRECTS);
     }
 
     /** A get whose index is deleted under it looks its name up again, since an alias may lead to another by now. */

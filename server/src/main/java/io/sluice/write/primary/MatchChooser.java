@@ -1,11 +1,9 @@
 package io.sluice.write.primary;
 
-import java.nio.charset.StandardCharsets;
-import io.sluice.json.Json;
-import io.sluice.json.JsonSize;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.MetadataFields;
+import io.sluice.json.Json;
+import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.query.Automatons;
@@ -13,6 +11,7 @@ import io.sluice.query.QueryCompiler;
 import io.sluice.write.Matches;
 import io.sluice.write.SeqNos;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import org.apache.lucene.index.DocValues;
@@ -82,7 +81,8 @@ final class MatchChooser {
     private Query compile(String text, Matches.OfQuery matches, Schema schema) {
         byte[] json = text.getBytes(StandardCharsets.UTF_8);
         hold(JsonSize.of(json).treeBytes());
-        return QueryCompiler.compile(schema, Json.parse(json), matches.nowMillis()).query();
+        return QueryCompiler.compile(schema, Json.parse(json), matches.nowMillis())
+                .query();
     }
 
     private void collect(Weight weight, LeafReaderContext segment) throws IOException {

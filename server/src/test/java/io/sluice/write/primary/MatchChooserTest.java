@@ -2,11 +2,9 @@ package io.sluice.write.primary;
 
 import static io.sluice.write.Operations.delete;
 import static io.sluice.write.Operations.index;
-import static io.sluice.write.Operations.json;
 import static io.sluice.write.Operations.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.json.Json;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Condition;
