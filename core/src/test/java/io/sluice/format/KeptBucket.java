@@ -22,7 +22,7 @@ public record KeptBucket(NavigableMap<String, byte[]> objects) {
         return load("0.1.0");
     }
 
-    static KeptBucket load(String name) throws IOException {
+    public static KeptBucket load(String name) throws IOException {
         NavigableMap<String, byte[]> objects = new TreeMap<>();
         try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(FOLDER.resolve(name + ".zip")))) {
             for (ZipEntry entry; (entry = zip.getNextEntry()) != null; )

@@ -1,13 +1,23 @@
 package io.sluice.tool.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.binary.Encoder;
+import io.sluice.blob.BlobException;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.TestSettings;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.Holds;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.format.Head;
 import io.sluice.format.KeptBucket;
 import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
 import io.sluice.format.StoredFile;
+import io.sluice.sim.InstantStore;
+import io.sluice.snapshot.Borrowed;
 import io.sluice.teststore.StoreServer;
 import io.sluice.teststore.TestStore;
 import io.sluice.tool.Progress;
@@ -100,6 +110,68 @@ class BucketCheckTest {
                 .iterator();
         findings.confirm("shard", problems -> problems.addAll(looks.next()));
         assertThat(findings.damage).isEmpty();
+    }
+
+    @Test
+    void findsADefinitionThatOnlyALogRecordNames() throws Exception {
+        bucket = KeptBucket.load("0.2.0");
+        head = bucket.liveHead();
+        Head.Entry entry = head.entries().getFirst();
+        long version = bucket.manifests().getFirst().mappingVersion();
+        byte[] record = new Encoder()
+                .format()
+                .number(1_000)
+                .number(version)
+                .fixedLong(7)
+                .toBytes();
+        long slot = head.logStart();
+        while (bucket.objects().containsKey(Keys.log(head.writer(), slot))) slot++;
+        bucket.objects()
+                .put(
+                        Keys.log(head.writer(), slot),
+                        new LogSlot(false, List.of(new LogSlot.Item(entry.shard(), entry.term(), record))).encode());
+        String key = Keys.definition(entry.shard().indexUuid(), version, 7);
+        assertDamage(key + " is missing");
+        bucket.objects()
+                .put(
+                        key,
+                        bucket.matching("definitions/.*")
+                                .findFirst()
+                                .orElseThrow()
+                                .clone());
+        BucketCheck.Report whole = check();
+        assertThat(whole.findings().damage).isEmpty();
+        assertThat(whole.unreferenced()).doesNotContain(key);
+        bucket.objects().get(key)[9] ^= 1;
+        assertDamage(key + ": ");
+        assertThat(check().unreferenced()).isEmpty();
+    }
+
+    @Test
+    void findsADamagedListOfBorrowedObjects() throws Exception {
+        bucket = KeptBucket.load("0.2.0");
+        Catalog catalog =
+                CatalogObject.decode(bucket.objects().get(Keys.CATALOG)).catalog();
+        IndexMetadata index = catalog.indices().firstEntry().getValue();
+        bucket.objects()
+                .put(
+                        Keys.CATALOG,
+                        CatalogObject.first(catalog.with(
+                                        catalog.holds().with(new Holds.Loan(index.uuid(), List.of("lender")))))
+                                .encode());
+        index.shardIds().forEach(shard -> bucket.objects().put(Keys.borrowed(shard), new Borrowed(List.of()).encode()));
+        assertThat(check().findings().damage).isEmpty();
+        bucket.objects().get(Keys.borrowed(index.shard(0)))[4] ^= 1;
+        assertDamage(Keys.borrowed(index.shard(0)) + ": ");
+    }
+
+    @Test
+    void aRefusalIsNoDamage() {
+        InstantStore refusing = new InstantStore();
+        bucket.objects().forEach(refusing::set);
+        refusing.fault = (_, key) -> key.equals(file.key()) ? BlobException.Kind.REFUSED : null;
+        assertThatThrownBy(() -> new BucketCheck(new BucketReader(refusing, 10_000), false, new Progress()).run())
+                .hasRootCauseInstanceOf(BlobException.class);
     }
 
     private void assertDamage(String expected) throws Exception {

@@ -59,6 +59,9 @@ public final class CopySnapshotCommand implements Callable<Integer> {
                     Text.count(result.copied()),
                     Text.size(result.bytes()),
                     Text.count(result.skipped()));
+            if (result.mended() > 0)
+                System.out.printf(
+                        "%s of the copied objects replaced ones that were not whole.%n", Text.count(result.mended()));
             System.out.println("Start a cluster on that bucket, and send it POST /_snapshot/bucket/"
                     + Text.printable(name) + "/_restore");
             return 0;

@@ -5,31 +5,29 @@ import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Errand;
 import io.sluice.blob.Requests;
-import io.sluice.format.StoredFile;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.zip.CRC32C;
 
 /** Copies one object a part at a time. It appears only once the snapshot's files in it have passed their checksums. For fibers only. */
 final class ObjectCopy {
-    private static final int PART_BYTES = 16 << 20;
+    static final int PART_BYTES = 16 << 20;
 
     private final Fibers fibers;
     private final Requests from;
     private final Requests to;
     private final String key;
-    private final Map<StoredFile, CRC32C> checksums = new LinkedHashMap<>();
+    private final NeededParts needed;
+    private final NeededParts.Check check;
 
-    ObjectCopy(Fibers fibers, Requests from, Requests to, String key, List<StoredFile> files) {
+    ObjectCopy(Fibers fibers, Requests from, Requests to, NeededParts needed) {
         this.fibers = fibers;
         this.from = from;
         this.to = to;
-        this.key = key;
-        files.forEach(file -> checksums.put(file, new CRC32C()));
+        this.key = needed.key();
+        this.needed = needed;
+        this.check = needed.new Check();
     }
 
     /** Returns the object's length. */
@@ -65,24 +63,17 @@ final class ObjectCopy {
             to.send(errand(0), store -> store.completeUpload(upload, receipts));
         } catch (BlobException e) {
             // An upload that was completed by a try whose reply was lost is not found.
-            if (to.getStart(key, 1) == null) throw e;
+            if (!needed.areWholeIn(to, fibers)) throw e;
         }
     }
 
     private void take(long offset, byte[] part) {
-        fibers.perform(() -> checksums.forEach((file, checksum) -> {
-            long first = Math.max(offset, file.offset());
-            long end = Math.min(offset + part.length, file.extent().end());
-            if (first < end) checksum.update(part, (int) (first - offset), (int) (end - first));
-        }));
+        fibers.perform(() -> check.take(offset, part));
     }
 
     private void requireIntact() {
-        checksums.forEach((stored, checksum) -> {
-            if ((int) checksum.getValue() != stored.file().checksum())
-                throw new CorruptDataException(
-                        key + ": the file " + stored.file().name() + " fails its checksum");
-        });
+        List<String> faults = check.faults();
+        if (!faults.isEmpty()) throw new CorruptDataException(key + ": " + faults.getFirst());
     }
 
     private Errand errand(long bytes) {

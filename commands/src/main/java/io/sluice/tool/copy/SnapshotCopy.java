@@ -1,69 +1,66 @@
 package io.sluice.tool.copy;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.SnapshotEntry;
+import io.sluice.format.Extent;
 import io.sluice.format.Keys;
-import io.sluice.format.Manifest;
 import io.sluice.format.Roll;
-import io.sluice.format.StoredFile;
 import io.sluice.runtime.Fibers;
+import io.sluice.snapshot.PinnedShard;
 import io.sluice.snapshot.SnapshotContent;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
  * Copies a snapshot's objects under the keys that they have, and then lists the snapshot in the other bucket's catalog. An
- * object appears whole or not at all, and a key is never used for other bytes, so whatever is there already is skipped. That
+ * object appears whole or not at all. One that is there already is read, and is kept if it has what the snapshot needs. That
  * resumes a copy, and makes that of a later snapshot incremental. For fibers only.
  */
 record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Progress progress) {
-    private static final int MANIFESTS_AT_ONCE = 8;
-
-    record Result(int copied, long bytes, int skipped) {}
+    /** @param mended those of the copied objects that took the place of one that was not whole */
+    record Result(int copied, long bytes, int skipped, int mended) {}
 
     Result run(String name) {
         SnapshotEntry entry = firstLook("from", () -> find(name));
         SnapshotContent content = SnapshotContent.read(fibers, from, entry.uuid());
         Set<String> present = firstLook("to", () -> presentObjects(entry));
-        SortedMap<String, List<StoredFile>> wanted = filesByKey(content);
-        List<String> lacking =
-                wanted.keySet().stream().filter(key -> !present.contains(key)).toList();
+        SortedMap<String, NeededParts> wanted = NeededParts.of(content.shards().toList(), fibers, from);
+        Set<String> unfit = unfit(wanted.values().stream()
+                .filter(parts -> present.contains(parts.key()))
+                .toList());
+        requireReplaceable(unfit);
+        List<NeededParts> lacking = wanted.values().stream()
+                .filter(parts -> !present.contains(parts.key()) || unfit.contains(parts.key()))
+                .toList();
         to.unfinishedUploads().stream()
                 .filter(upload -> wanted.containsKey(upload.key()))
                 .forEach(to::abort);
 
         // An object may hold more than the snapshot's files, so this is a little low.
-        long total = lacking.stream()
-                .mapToLong(key -> wanted.getOrDefault(key, List.of()).stream()
-                        .mapToLong(file -> file.extent().end())
-                        .max()
-                        .orElse(0))
-                .sum();
+        long total = lacking.stream().mapToLong(NeededParts::end).sum();
         AtomicLong done = new AtomicLong();
         LongConsumer onBytes = bytes -> progress.show(
                 done.addAndGet(bytes), total, () -> Text.size(done.get()) + " of about " + Text.size(total));
-        fibers.map(
-                lacking,
-                streams,
-                key -> new ObjectCopy(fibers, from, to, key, wanted.getOrDefault(key, List.of())).run(onBytes));
+        fibers.map(lacking, streams, parts -> new ObjectCopy(fibers, from, to, parts).run(onBytes));
 
         to.putWhole(Keys.snapshot(entry.uuid()), BlobStore.Body.of(content.encode()));
         list(entry, wanted.keySet());
         requirePresent(wanted.keySet());
-        return new Result(lacking.size(), done.get(), wanted.size() - lacking.size());
+        return new Result(lacking.size(), done.get(), wanted.size() - lacking.size(), unfit.size());
     }
 
     /** A mistake in the options shows here, and the store's own words do not say of which bucket. */
@@ -102,15 +99,58 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         return Set.copyOf(keys);
     }
 
-    private SortedMap<String, List<StoredFile>> filesByKey(SnapshotContent content) {
-        SortedMap<String, List<StoredFile>> files = new TreeMap<>();
-        content.keys().forEach(key -> files.put(key, new ArrayList<>()));
-        for (Manifest manifest :
-                fibers.map(content.shards().toList(), MANIFESTS_AT_ONCE, shard -> shard.readManifest(from)))
-            manifest.files()
-                    .forEach(file -> files.computeIfAbsent(file.key(), _ -> new ArrayList<>())
-                            .add(file));
-        return files;
+    /** The keys of those that the other bucket does not have whole. */
+    private Set<String> unfit(List<NeededParts> present) {
+        Set<String> unfit = new TreeSet<>();
+        AtomicLong checked = new AtomicLong();
+        fibers.map(present, streams, parts -> {
+            if (!parts.areWholeIn(to, fibers)) unfit.add(parts.key());
+            progress.show(
+                    checked.incrementAndGet(),
+                    present.size(),
+                    () -> checked + " of " + present.size() + " objects that were there already are checked");
+            return parts;
+        });
+        return unfit;
+    }
+
+    /** A bucket that was put back from a copy uses its keys again, so an object that is unfit here may be right for an earlier snapshot. */
+    private void requireReplaceable(Set<String> keys) {
+        BlobStore.Blob catalog = keys.isEmpty() ? null : to.get(Keys.CATALOG);
+        if (catalog == null) return;
+        for (SnapshotEntry earlier :
+                CatalogObject.decode(catalog.bytes()).catalog().holds().snapshots()) {
+            for (PinnedShard shard : shardsOf(earlier)) {
+                if (shard.keys().stream().noneMatch(keys::contains)) continue;
+                for (NeededParts parts : readableParts(shard)) {
+                    if (keys.contains(parts.key()) && parts.areWholeIn(to, fibers) && !parts.areWholeIn(from, fibers))
+                        throw new IllegalStateException(
+                                "the bucket to copy to has other bytes under " + parts.key() + ", which its snapshot ["
+                                        + earlier.name()
+                                        + "] needs. That happens once a cluster's bucket has been put back or cloned. Copy to an empty bucket.");
+                }
+            }
+        }
+    }
+
+    /** One that cannot be read has nothing left to lose. */
+    private List<PinnedShard> shardsOf(SnapshotEntry earlier) {
+        try {
+            return SnapshotContent.read(fibers, to, earlier.uuid()).shards().toList();
+        } catch (CorruptDataException _) {
+            return List.of();
+        }
+    }
+
+    private Collection<NeededParts> readableParts(PinnedShard shard) {
+        Extent manifest = shard.checkpoint().manifest();
+        BlobStore.Start start = to.getStart(manifest.key(), 1);
+        if (start == null || start.length() < manifest.end()) return List.of();
+        try {
+            return NeededParts.of(List.of(shard), fibers, to).values();
+        } catch (CorruptDataException _) {
+            return List.of();
+        }
     }
 
     /** Until the snapshot was listed, nothing kept its objects from a cluster that was running there after all. */

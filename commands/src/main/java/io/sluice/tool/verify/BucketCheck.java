@@ -4,10 +4,13 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
+import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
+import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
+import io.sluice.snapshot.Borrowed;
 import io.sluice.snapshot.SnapshotContent;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
@@ -16,6 +19,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -26,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Checks the catalog, then each writer's head and log, then each shard's owner record, manifest and files. */
 final class BucketCheck {
@@ -37,7 +42,7 @@ final class BucketCheck {
     private final Findings findings = new Findings();
     private final Set<ShardId> published = ConcurrentHashMap.newKeySet();
 
-    /** @param unreferenced objects that the latest checkpoints and logs do not use, which is no damage */
+    /** @param unreferenced objects that the latest checkpoints and logs do not use, which is no damage. Empty if there is damage. */
     record Report(Findings findings, int indices, int shards, List<String> unreferenced) {}
 
     BucketCheck(BucketReader bucket, boolean quick, Progress progress) {
@@ -55,6 +60,12 @@ final class BucketCheck {
                 .forEach((writer, last) -> writers.put(
                         "writer " + writer, new WriterCheck(bucket, findings, writer, last, published)::look));
         confirmAll("writers", writers);
+        Set<ShardId> withObjects = listed.stream()
+                .map(Keys::parseSegmentKey)
+                .filter(Objects::nonNull)
+                .map(Keys.SegmentKey::shard)
+                .collect(Collectors.toSet());
+        published.addAll(withObjects);
         Map<String, Consumer<Set<String>>> shards = new LinkedHashMap<>();
         for (IndexMetadata index : indices) {
             for (ShardId shard : index.shardIds())
@@ -63,6 +74,7 @@ final class BucketCheck {
                         new ShardCheck(bucket, findings, shard, quick, published.contains(shard))::look);
         }
         confirmAll("shards", shards);
+        confirmAll("records for cleanup", cleanupRecords(catalog, withObjects, listed));
         Map<String, Consumer<Set<String>>> definitions = new LinkedHashMap<>();
         for (IndexMetadata index : indices) definitions.put(index.name(), _ -> checkDefinition(index.uuid()));
         confirmAll("mappings", definitions);
@@ -76,9 +88,31 @@ final class BucketCheck {
                 findings,
                 indices.size(),
                 shards.size(),
-                listed.stream()
-                        .filter(key -> !findings.referenced.contains(key) && !isPermanent(key))
-                        .toList());
+                // A damaged object hides what it refers to.
+                !findings.damage.isEmpty()
+                        ? List.of()
+                        : listed.stream()
+                                .filter(key -> !findings.referenced.contains(key) && !isPermanent(key))
+                                .toList());
+    }
+
+    /** No restore reads these, but cleanup frees nothing that depends on one that it cannot read. */
+    private Map<String, Consumer<Set<String>>> cleanupRecords(
+            Catalog catalog, Set<ShardId> withObjects, Set<String> listed) {
+        Map<String, Consumer<Set<String>>> looks = new LinkedHashMap<>();
+        for (Holds.Loan loan : catalog.holds().loans()) {
+            IndexMetadata index = catalog.byUuid(loan.borrower());
+            if (index == null) continue;
+            for (ShardId shard : index.shardIds())
+                looks.put(
+                        index.name() + "[" + shard.number() + "]",
+                        _ -> bucket.require(Keys.borrowed(shard), Borrowed::decode));
+        }
+        for (ShardId shard : withObjects) {
+            if (catalog.byUuid(shard.indexUuid()) == null && listed.contains(Keys.owner(shard)))
+                looks.put("deleted shard " + shard, _ -> bucket.require(Keys.owner(shard), Owner::decode));
+        }
+        return looks;
     }
 
     private Catalog readCatalog() {

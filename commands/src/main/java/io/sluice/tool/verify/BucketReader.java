@@ -88,7 +88,9 @@ final class BucketReader {
             }
         } catch (BlobException e) {
             if (e.kind() == BlobException.Kind.NOT_FOUND) throw missing(extent.key());
-            if (e.kind() != BlobException.Kind.REFUSED) throw e;
+            // A refusal is damage only if the object is too short, and not if the store refuses these keys.
+            if (e.kind() != BlobException.Kind.REFUSED
+                    || send(() -> store.getStart(extent.key(), 1)).length() >= extent.end()) throw e;
             throw new CorruptDataException(
                     extent.key() + " cannot be read up to byte " + extent.end() + ": " + e.getMessage());
         }

@@ -1,9 +1,14 @@
 package io.sluice.tool.verify;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.Definition;
+import io.sluice.catalog.RecordStart;
+import io.sluice.format.LogSlot;
 import io.sluice.format.StoredFile;
+import io.sluice.id.ShardId;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -22,6 +27,25 @@ final class Findings {
     final Set<String> doubts = new ConcurrentSkipListSet<>();
     final LongAdder files = new LongAdder();
     final LongAdder logSlots = new LongAdder();
+
+    private record Tenure(ShardId shard, long term) {}
+
+    private final Map<Tenure, Set<Definition.Id>> logged = new ConcurrentHashMap<>();
+
+    void noteDefinitionsOf(LogSlot slot) {
+        for (LogSlot.Item item : slot.items()) {
+            Definition.Id id =
+                    RecordStart.readFrom(RecordStart.open(item.payload())).definition();
+            if (RecordStart.isStored(id))
+                logged.computeIfAbsent(new Tenure(item.shard(), item.term()), _ -> ConcurrentHashMap.newKeySet())
+                        .add(id);
+        }
+    }
+
+    /** Those that the shard's records of that term name, in the slots read so far. */
+    Set<Definition.Id> definitionsLogged(ShardId shard, long term) {
+        return logged.getOrDefault(new Tenure(shard, term), Set.of());
+    }
 
     /**
      * A running cluster may delete an object between the read that names it and the read that wants it. So a problem is

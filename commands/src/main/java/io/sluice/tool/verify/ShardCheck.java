@@ -2,6 +2,7 @@ package io.sluice.tool.verify;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.Definition;
 import io.sluice.format.Extent;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
@@ -45,12 +46,22 @@ final class ShardCheck {
         Head.Forfeit forfeit = head.forfeit(shard, owner.term());
         if (forfeit != null && forfeit.log() != null) checkLog(forfeit.log());
         Pointer checkpoint = entry == null ? owner.base().checkpoint() : entry.checkpoint();
-        if (checkpoint != null) checkCheckpoint(checkpoint, problems);
         if (entry != null) entry.merges().forEach(files -> files.forEach(file -> findings.referenced.add(file.key())));
         else if (owner.base().log() != null) checkLog(owner.base().log());
+        if (checkpoint != null) checkDefinitions(checkCheckpoint(checkpoint, problems));
     }
 
-    void checkCheckpoint(Pointer checkpoint, Set<String> problems) {
+    /** A replay uses the definition that each record names. Records that name one from before the checkpoint's are in the checkpoint. */
+    private void checkDefinitions(Manifest base) {
+        for (Definition.Id id : findings.definitionsLogged(shard, base.id().term())) {
+            if (id.version() < base.mappingVersion()) continue;
+            String key = Keys.definition(shard.indexUuid(), id.version(), id.tag());
+            findings.referenced.add(key);
+            bucket.require(key, Definition::decode);
+        }
+    }
+
+    Manifest checkCheckpoint(Pointer checkpoint, Set<String> problems) {
         findings.referenced.add(checkpoint.slice().key());
         Manifest manifest = bucket.read(checkpoint.manifest(), Manifest::decode);
         if (!manifest.shard().equals(shard) || !manifest.id().equals(checkpoint.id()))
@@ -61,6 +72,7 @@ final class ShardCheck {
                 .sorted(Comparator.comparing(file -> !Keys.isPack(file.key())))
                 .filter(file -> !findings.sound.contains(file))
                 .forEach(file -> Findings.note(problems, () -> checkFile(file)));
+        return manifest;
     }
 
     private void checkFile(StoredFile stored) {
@@ -81,7 +93,7 @@ final class ShardCheck {
     private void checkLog(Owner.LogRange log) {
         for (long slot = log.from(); slot < log.to(); slot++) {
             findings.referenced.add(Keys.log(log.writer(), slot));
-            bucket.require(Keys.log(log.writer(), slot), LogSlot::decode);
+            findings.noteDefinitionsOf(bucket.require(Keys.log(log.writer(), slot), LogSlot::decode));
         }
     }
 }

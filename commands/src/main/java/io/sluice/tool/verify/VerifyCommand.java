@@ -30,7 +30,9 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--rps", description = "The most store requests a second. They count against the cluster's cap.")
     private int requestsPerSecond = 200;
 
-    @Option(names = "--unreferenced", description = "List the objects that no latest checkpoint or log uses.")
+    @Option(
+            names = "--unreferenced",
+            description = "List the objects that no latest checkpoint or log uses, unless there is damage.")
     private boolean listUnreferenced;
 
     @Override
@@ -54,9 +56,10 @@ public final class VerifyCommand implements Callable<Integer> {
                 Text.count(findings.files.sum()),
                 Text.count(findings.logSlots.sum()),
                 Text.size(bucket.bytesRead()));
-        System.out.printf(
-                "%s objects are unreferenced. A running cluster removes its own after the grace period.%n",
-                Text.count(report.unreferenced().size()));
+        if (findings.damage.isEmpty())
+            System.out.printf(
+                    "%s objects are unreferenced. A running cluster removes its own after the grace period.%n",
+                    Text.count(report.unreferenced().size()));
         System.out.println(findings.damage.isEmpty() ? "No damage found." : "The bucket is damaged.");
         return findings.damage.isEmpty() ? 0 : DAMAGED;
     }

@@ -36,6 +36,7 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
                 return;
             }
             findings.logSlots.increment();
+            findings.noteDefinitionsOf(content);
             if (content.seal()) return;
         }
     }

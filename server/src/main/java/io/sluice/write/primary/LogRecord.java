@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Definition;
+import io.sluice.catalog.RecordStart;
 import io.sluice.write.message.Stamp;
 import java.util.List;
 
@@ -14,11 +15,8 @@ import java.util.List;
  * @param definition the mapping and analysis that accepted it. Its version is never below that of an earlier checkpoint.
  */
 record LogRecord(long number, Definition.Id definition, Stamp stamp, byte[] receipt, List<Logged> written) {
-    /** Release 0.1.0 kept no definition but the newest, so its records name none. */
-    private static final long UNTAGGED = -1;
-
     boolean namesItsDefinition() {
-        return definition.tag() != UNTAGGED;
+        return RecordStart.isStored(definition);
     }
 
     long mappingVersion() {
@@ -26,13 +24,10 @@ record LogRecord(long number, Definition.Id definition, Stamp stamp, byte[] rece
     }
 
     static LogRecord parse(byte[] bytes) {
-        Decoder in = new Decoder(bytes).readFormat("log record");
+        Decoder in = RecordStart.open(bytes);
+        RecordStart start = RecordStart.readFrom(in);
         return new LogRecord(
-                in.number(),
-                new Definition.Id(in.number(), in.format() == 1 ? UNTAGGED : in.fixedLong()),
-                Stamp.readFrom(in),
-                in.bytes(),
-                in.list(Logged::readFrom));
+                start.number(), start.definition(), Stamp.readFrom(in), in.bytes(), in.list(Logged::readFrom));
     }
 
     byte[] toBytes() {

@@ -1,0 +1,133 @@
+package io.sluice.tool.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Errand;
+import io.sluice.blob.GiveUp;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.Holds;
+import io.sluice.catalog.SnapshotEntry;
+import io.sluice.format.Extent;
+import io.sluice.format.KeptBucket;
+import io.sluice.format.Keys;
+import io.sluice.format.Manifest;
+import io.sluice.format.Pointer;
+import io.sluice.format.StoredFile;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.ThreadFibers;
+import io.sluice.sim.InstantStore;
+import io.sluice.snapshot.PinnedShard;
+import io.sluice.snapshot.SnapshotContent;
+import io.sluice.tool.Progress;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A copy builds only on objects that it has checked. */
+final class SnapshotCopyTest {
+    private final Fibers fibers = new ThreadFibers();
+    private final InstantStore source = new InstantStore();
+    private final InstantStore backup = new InstantStore();
+    private SnapshotEntry entry;
+    private SnapshotContent.Index index;
+    private PinnedShard shard;
+    private Manifest manifest;
+
+    @BeforeEach
+    void copyOnce() throws IOException {
+        KeptBucket.load("0.2.0-snapshot").objects().forEach(source::set);
+        entry = catalog(source).holds().snapshots().getFirst();
+        index = SnapshotContent.decode(source.bytes(Keys.snapshot(entry.uuid())))
+                .indices()
+                .getFirst();
+        shard = index.shards().getFirst();
+        manifest = fibers.supply(() -> shard.readManifest(requests(source))).join();
+        assertThat(copy(entry.name()).skipped()).isZero();
+        assertThat(copy(entry.name()).copied()).isZero();
+    }
+
+    @Test
+    void damageInTheBackupIsMended() {
+        StoredFile file = manifest.files().getFirst();
+        for (var place : List.of(file.extent(), shard.checkpoint().manifest())) {
+            byte[] whole = source.bytes(place.key());
+            byte[] flipped = whole.clone();
+            flipped[(int) place.offset() + 9] ^= 1;
+            for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, (int) place.end() - 1))) {
+                backup.set(place.key(), damaged);
+                assertThat(copy(entry.name()).mended()).isOne();
+                assertThat(backup.bytes(place.key())).isEqualTo(whole);
+            }
+        }
+    }
+
+    @Test
+    void aKeyThatAnEarlierSnapshotNeedsIsNotUsedForOtherBytes() {
+        String key = shard.checkpoint().slice().key();
+        byte[] kept = backup.bytes(key);
+        listTuesdayUnder(key);
+        assertThatThrownBy(() -> copy("tuesday")).hasMessageContaining("other bytes under " + key);
+        assertThat(backup.bytes(key)).isEqualTo(kept);
+        assertThat(catalog(backup).holds().snapshot("tuesday")).isEmpty();
+    }
+
+    @Test
+    void aManifestThatIsMisreadOnTheWayIsNotCopied() {
+        var place = shard.checkpoint().manifest();
+        backup.remove(place.key());
+        byte[] misread = source.bytes(place.key()).clone();
+        misread[(int) place.offset() + 9] ^= 1;
+        // The uploads are listed after the manifests are read, and before the objects are.
+        backup.fault = (verb, _) -> {
+            if (verb == Errand.Verb.LIST_UPLOADS) source.set(place.key(), misread);
+            return null;
+        };
+        assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining("manifest");
+        assertThat(backup.keys()).doesNotContain(place.key());
+    }
+
+    /** As a bucket that was put back would: an empty checkpoint, in an object of the same name. */
+    private void listTuesdayUnder(String key) {
+        byte[] other = new Manifest(
+                        manifest.shard(), manifest.id(), List.of(), new byte[0], "other".getBytes(UTF_8), -1, 0)
+                .encode();
+        source.set(key, other);
+        PinnedShard empty = new PinnedShard(
+                new Pointer(manifest.id(), new Extent(key, 0, other.length), other.length), List.of(key));
+        var shards = Collections.nCopies(index.shards().size(), empty);
+        source.set(
+                Keys.snapshot("other"),
+                new SnapshotContent(List.of(new SnapshotContent.Index(index.metadata(), shards))).encode());
+        SnapshotEntry tuesday =
+                new SnapshotEntry("tuesday", "other", entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), "");
+        source.set(
+                Keys.CATALOG,
+                CatalogObject.first(catalog(source).with(Holds.NONE.with(tuesday)))
+                        .encode());
+    }
+
+    private static Catalog catalog(InstantStore store) {
+        return CatalogObject.decode(store.bytes(Keys.CATALOG)).catalog();
+    }
+
+    private SnapshotCopy.Result copy(String name) {
+        return fibers.supply(
+                        () -> new SnapshotCopy(fibers, requests(source), requests(backup), 2, new Progress()).run(name))
+                .join();
+    }
+
+    private Requests requests(InstantStore store) {
+        return new Bucket(fibers, _ -> store, Bucket.PART_BYTES)
+                .requests(Priority.URGENT, () -> true)
+                .givingUp(GiveUp.AT_ONCE);
+    }
+}
