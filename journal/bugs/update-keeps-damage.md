@@ -9,10 +9,12 @@
 **Fix.** Each stored value has a CRC-32C, and so have a document's field numbers and lengths, mixed with its doc id so that a damaged offset cannot lead to a neighbour. The dictionary has one too. A read that fails them fails: a search goes to another copy,
 and a primary gives up the shard. A look-up by id also compares the id that it finds. A patrol reads every file again in turn, so rot in any other part is found though nothing fails.
 
+Segments of earlier releases have no such checksums, and a large one may never be merged. Their stored fields are read once as they open, against the file's checksum, and each 4 KB then has one in memory. That would have served new segments too with no change of format, but every merged segment's sources would have passed through the page cache again.
+
 Not covered: terms, postings and doc values between two patrols. Lucene reads them at random through a mapping, and a checksum for each block would be paid by every search.
 
 Two leads went with it. An unchecked exception no longer ends the audit's thread. Any I/O error on a file still counts as damage: that costs a download, and never an answer.
 
-**Cost.** 12 bytes a document, a checksum for each value that is read or merged, and up to 10 MB/s of uncached reads on each node. The stored fields' part has version 1.
+**Cost.** 12 bytes a document, a checksum for each value that is read or merged, and up to 10 MB/s of uncached reads on each node. The stored fields' part has version 1. An old segment opens more slowly, and takes 1 MB of heap for each GB of sources.
 
-**Test.** `PackedFieldsTest.whicheverBitRotsUnderAnOpenReaderNoOtherValueIsRead`, `LocalFilesTest.rotIsFoundThoughNothingReadsTheFile`.
+**Test.** `PackedFieldsTest.whicheverBitRotsUnderAnOpenReaderNoOtherValueIsRead`, `OldSegmentRotTest`, `LocalFilesTest.rotIsFoundThoughNothingReadsTheFile`.

@@ -1,15 +1,23 @@
 package io.sluice.index.codec;
 
+import io.sluice.index.codec.stored.CheckedInput;
 import java.io.IOException;
 import org.apache.lucene.codecs.FilterCodec;
 import org.apache.lucene.codecs.SegmentInfoFormat;
 import org.apache.lucene.codecs.StoredFieldsFormat;
+import org.apache.lucene.codecs.StoredFieldsReader;
 import org.apache.lucene.codecs.compressing.CompressionMode;
 import org.apache.lucene.codecs.compressing.Compressor;
 import org.apache.lucene.codecs.compressing.Decompressor;
 import org.apache.lucene.codecs.lucene104.Lucene104Codec;
 import org.apache.lucene.codecs.lucene90.compressing.Lucene90CompressingStoredFieldsFormat;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
@@ -21,7 +29,20 @@ public final class FirstCodec extends FilterCodec {
     private static final int SLICE_BYTES = 64 << 10;
 
     private final StoredFieldsFormat storedFields =
-            new Lucene90CompressingStoredFieldsFormat("SluiceStoredFields", new LargeBlocksOnly(), SLICE_BYTES, 1, 10);
+            new Lucene90CompressingStoredFieldsFormat("SluiceStoredFields", new LargeBlocksOnly(), SLICE_BYTES, 1, 10) {
+                @Override
+                public StoredFieldsReader fieldsReader(
+                        Directory directory, SegmentInfo segment, FieldInfos fields, IOContext context)
+                        throws IOException {
+                    Directory checking = new FilterDirectory(directory) {
+                        @Override
+                        public IndexInput openInput(String name, IOContext ofFile) throws IOException {
+                            return CheckedInput.over(in.openInput(name, ofFile), segment, name);
+                        }
+                    };
+                    return super.fieldsReader(checking, segment, fields, context);
+                }
+            };
 
     /** For Lucene's service loader. */
     public FirstCodec() {

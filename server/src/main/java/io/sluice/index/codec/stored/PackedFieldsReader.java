@@ -58,6 +58,7 @@ final class PackedFieldsReader extends StoredFieldsReader {
                     segment.getId(),
                     "");
             boolean checked = version > PackedFieldsFormat.UNCHECKED_VERSION;
+            if (!checked) in = CheckedInput.over(in, segment, PackedFieldsFormat.fileOf(segment));
             CodecUtil.retrieveChecksum(in);
             in.seek(in.length() - CodecUtil.footerLength() - Long.BYTES);
             long trailerStart = in.readLong();
@@ -143,7 +144,13 @@ final class PackedFieldsReader extends StoredFieldsReader {
             starts = DirectReader.getInstance(
                     in.randomAccessSlice(trailer.offsetsStart, trailer.offsetsLength),
                     DirectWriter.bitsRequired(trailer.offsetsStart));
-        return starts.get(doc);
+        try {
+            return starts.get(doc);
+        } catch (RuntimeException e) {
+            // DirectReader wraps what its input throws.
+            if (e.getCause() instanceof IOException cause) throw cause;
+            throw e;
+        }
     }
 
     private static byte[] readBytes(IndexInput in, int length) throws IOException {
