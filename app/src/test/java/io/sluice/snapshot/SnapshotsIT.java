@@ -2,6 +2,7 @@ package io.sluice.snapshot;
 
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.BlobStore;
@@ -161,6 +162,24 @@ final class SnapshotsIT {
     }
 
     @Test
+    void aRestoreKeepsEveryAliasAsItWasOrRefuses() {
+        CLUSTER.createIndex("items", """
+        {"aliases": {"live": {"filter": {"term": {"state": "live"}}}, "all": {}}}""");
+        CLUSTER.call("PUT", "/items/_doc/1", "{\"state\": 1}").ok();
+        CLUSTER.call("PUT", REPOSITORY + "one" + WAIT, "").ok();
+        JsonNode aliases = CLUSTER.get("/items/_alias").ok();
+        CLUSTER.call("DELETE", "/items", "").ok();
+        assertRefused(
+                "POST",
+                REPOSITORY + "one/_restore",
+                "{\"rename_alias_pattern\": \".+\", \"rename_alias_replacement\": \"same\"}",
+                400,
+                "another alias");
+        restore(CLUSTER, "one", "");
+        assertThat(CLUSTER.get("/items/_alias").ok()).isEqualTo(aliases);
+    }
+
+    @Test
     void aSnapshotKeepsItsIndexUntilItEndsAndFailsWithItsNode() {
         CLUSTER.createIndex("items", "{}");
         put("items", 1);
@@ -213,6 +232,14 @@ final class SnapshotsIT {
             assertThat(copy().succeeded().output()).contains("0 objects");
             try (S3BlobStore store = store(other)) {
                 assertThat(store.listUploads().join()).isEmpty();
+            }
+            byte[] catalog;
+            try (S3BlobStore store = store(other)) {
+                catalog = store.get("catalog").join().bytes();
+                store.delete(List.of("catalog")).join();
+                assertThatThrownBy(() -> other.start("node-1")).hasMessageContaining("has no catalog");
+                store.put("catalog", BlobStore.Body.of(catalog), BlobStore.Condition.NONE)
+                        .join();
             }
             other.start("node-1");
             restore(other, "one", "{\"index_settings\": {\"number_of_replicas\": 0}}");

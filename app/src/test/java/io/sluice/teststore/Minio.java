@@ -45,15 +45,25 @@ final class Minio implements BeforeAllCallback, AfterAllCallback {
         ports = PortBlock.reserve();
         directory = Files.createTempDirectory("sluice-minio-");
         start(1);
+        try (S3Client admin = admin()) {
+            admin.createBucket(request -> request.bucket(settings().bucket()));
+        }
+    }
+
+    S3Client admin() {
         S3Settings settings = settings();
-        try (S3Client admin = S3Client.builder()
+        return S3Client.builder()
                 .endpointOverride(url())
                 .forcePathStyle(true)
                 .region(Region.of(settings.region()))
                 .credentialsProvider(settings.credentials())
-                .build()) {
-            admin.createBucket(request -> request.bucket(settings.bucket()));
-        }
+                .build();
+    }
+
+    /** As after a power cut. */
+    void restart() throws IOException, InterruptedException {
+        process.destroyForcibly().waitFor();
+        start(1);
     }
 
     @Override

@@ -39,4 +39,9 @@ public final class BlobException extends RuntimeException {
             case THROTTLED, REFUSED, DAMAGED, UNKNOWN -> false;
         };
     }
+
+    /** The same, as the answer to a request that cannot have it. Nothing follows from that. */
+    BlobException asOdd() {
+        return new BlobException(Kind.UNKNOWN, String.valueOf(getMessage()), getCause());
+    }
 }

@@ -43,6 +43,13 @@ public interface BlobStore {
     /** Up to 1,000 unfinished uploads in the whole bucket. */
     CompletableFuture<List<Upload>> listUploads();
 
+    /** Those of one key. MinIO finds them this way even after a restart, which empties its list for the whole bucket. */
+    default CompletableFuture<List<Upload>> listUploadsOf(String key) {
+        return listUploads()
+                .thenApply(all ->
+                        all.stream().filter(upload -> upload.key().equals(key)).toList());
+    }
+
     /** Whether the store would keep this object's bytes if it were replaced or deleted. */
     default CompletableFuture<Boolean> keepsVersionsOf(String key) {
         return CompletableFuture.completedFuture(false);

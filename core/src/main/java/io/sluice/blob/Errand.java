@@ -25,6 +25,16 @@ public record Errand(Verb verb, String key, long size) {
             this.permission = permission;
         }
 
+        /** Whether that can be the outcome of such a request. If not, the store has answered oddly, and the request is tried again. */
+        boolean canEndIn(BlobException.Kind kind) {
+            return switch (kind) {
+                case NOT_FOUND -> this != DELETE && this != LIST && this != LIST_UPLOADS;
+                case CONDITION_FAILED -> this == PUT;
+                case LOCAL -> true;
+                case THROTTLED, REFUSED, DAMAGED, UNKNOWN -> false;
+            };
+        }
+
         @Override
         public String toString() {
             return call + " (" + permission + ")";

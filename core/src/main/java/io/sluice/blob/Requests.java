@@ -4,6 +4,7 @@ import io.sluice.blob.BlobStore.Blob;
 import io.sluice.blob.BlobStore.Body;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStore.Upload;
+import io.sluice.error.Failures;
 import io.sluice.runtime.Fibers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Store operations that end with a definite outcome, however many tries that takes. For fibers only. */
 public final class Requests {
 
-    private static final int KEYS_PER_DELETE = 1_000;
+    static final int KEYS_PER_DELETE = 1_000;
     private static final long ODD_REFUSAL_PAUSE_MILLIS = 250;
 
     private final Fibers fibers;
@@ -104,8 +105,12 @@ public final class Requests {
 
     /** Stores an object under a key that nobody else writes. A large one goes in parts, each retried alone. */
     public void put(String key, Concatenation content) {
-        if (content.length() <= partBytes) putWhole(key, content);
-        else putInParts(key, content);
+        if (needsParts(content.length())) putInParts(key, content);
+        else putWhole(key, content);
+    }
+
+    public boolean needsParts(long length) {
+        return length > partBytes;
     }
 
     public void putInParts(String key, Concatenation content) {
@@ -117,7 +122,21 @@ public final class Requests {
         sender.send(
                 new Errand(Errand.Verb.PUT, key, content.length()),
                 hedge(store -> store.getStart(key, 1).thenApply(_ -> "")),
-                store -> store.put(key, content, Condition.NONE));
+                store -> {
+                    CompletableFuture<String> sent = store.put(key, content, Condition.NONE);
+                    CompletableFuture<String> answer =
+                            sent.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                                    Failures.unwrap(failure) instanceof BlobException e && deniesCondition(e)
+                                            ? e.asOdd()
+                                            : failure));
+                    var _ = answer.whenComplete((_, _) -> sent.cancel(false));
+                    return answer;
+                });
+    }
+
+    /** S3 answers {@code If-Match} on a key that is absent with a 404. */
+    private static boolean deniesCondition(BlobException e) {
+        return e.kind() == BlobException.Kind.CONDITION_FAILED || e.kind() == BlobException.Kind.NOT_FOUND;
     }
 
     /**
@@ -153,10 +172,12 @@ public final class Requests {
                     throw new BlobException(BlobException.Kind.NOT_FOUND, key + " holds other bytes", null);
                 });
         while (true) {
+            String refusal;
             try {
                 return new Outcome.Won(sender.send(oddRefusals.errand(), hedge(look), put));
             } catch (BlobException e) {
-                if (e.kind() != BlobException.Kind.CONDITION_FAILED) throw e;
+                if (!deniesCondition(e)) throw e;
+                refusal = e.kind() == BlobException.Kind.NOT_FOUND ? "404" : "412";
             }
             // A hedge is refused if the first try has landed, and that try's reply may still beat the read.
             CompletableFuture<Optional<Blob>> readBack = fibers.supply(() -> Optional.ofNullable(get(key)));
@@ -170,13 +191,24 @@ public final class Requests {
             String what = stored == null ? "the key is absent" : "If-Match gives its current ETag, " + stored.etag();
             sender.onFailure(
                     oddRefusals,
-                    new BlobException(BlobException.Kind.REFUSED, "PUT " + key + " got a 412, though " + what, null));
+                    new BlobException(
+                            BlobException.Kind.REFUSED, "PUT " + key + " got a " + refusal + ", though " + what, null));
             sender.pause(ODD_REFUSAL_PAUSE_MILLIS);
         }
     }
 
     private <T> @Nullable Hedge<T> hedge(@Nullable Function<BlobStore, CompletableFuture<T>> look) {
         return hedging == null ? null : new Hedge<>(hedging, look);
+    }
+
+    /** For cleanup, in which a key that the store refuses must hold up no other. */
+    public Deletions deletions() {
+        return new Deletions(sender);
+    }
+
+    /** For cleanup, whose steps come round at least this often. */
+    public <K> Chores<K> chores(long patienceMillis, long roundMillis) {
+        return new Chores<>(fibers, sender.health(), patienceMillis, roundMillis);
     }
 
     public void delete(List<String> keys) {
@@ -207,6 +239,10 @@ public final class Requests {
 
     public List<Upload> unfinishedUploads() {
         return sender.send(new Errand(Errand.Verb.LIST_UPLOADS, "", 0), BlobStore::listUploads);
+    }
+
+    public List<Upload> unfinishedUploadsOf(String key) {
+        return sender.send(new Errand(Errand.Verb.LIST_UPLOADS, key, 0), store -> store.listUploadsOf(key));
     }
 
     public void abort(Upload upload) {

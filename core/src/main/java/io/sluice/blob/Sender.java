@@ -59,8 +59,8 @@ record Sender(
                     // A store that is merely slow must get the time to finish.
                     patience *= 2;
                 } catch (BlobException e) {
-                    if (e.isDefinite()) throw e;
-                    failure = e;
+                    if (errand.verb().canEndIn(e.kind())) throw e;
+                    failure = e.isDefinite() ? e.asOdd() : e;
                 }
                 if (failure.kind() == BlobException.Kind.THROTTLED) {
                     trouble.onThrottled(String.valueOf(failure.getMessage()), fibers.millis());

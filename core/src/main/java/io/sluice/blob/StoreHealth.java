@@ -3,8 +3,11 @@ package io.sluice.blob;
 import io.sluice.runtime.Clock;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ public final class StoreHealth {
     /** Oldest first. */
     private final Set<Trouble> troubles = new LinkedHashSet<>();
 
+    private final SortedMap<String, Long> damageUntil = new TreeMap<>();
     private long unansweredSince = -1;
     private volatile @Nullable String unsafe;
     private double recentRequests;
@@ -67,6 +71,20 @@ public final class StoreHealth {
                     verb -> "the blob store has failed " + verb + " for " + millis / 1_000 + " s: " + trouble.cause());
         }
         return byVerb;
+    }
+
+    /** The damaged objects that background work keeps meeting. */
+    public List<String> damage() {
+        damageUntil.values().removeIf(until -> until <= clock.millis());
+        return List.copyOf(damageUntil.keySet());
+    }
+
+    void noteDamage(String cause, long forMillis) {
+        damageUntil.put(cause, clock.millis() + forMillis);
+    }
+
+    void forgetDamage(String cause) {
+        damageUntil.remove(cause);
     }
 
     /** From now on no conditional write of this process is sent or wins, so it acknowledges nothing. */

@@ -1,11 +1,11 @@
 package io.sluice.catalog;
 
-import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
+import io.sluice.blob.Chores;
+import io.sluice.blob.Deletions;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
-import io.sluice.error.SluiceException;
 import io.sluice.format.Extent;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
@@ -20,19 +20,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the definitions that neither the catalog nor a log can name again. A shard's records never use an older version
  * than its latest checkpoint, so the checkpoints tell which are past. Any number may run at once. For fibers only.
  */
 public final class DefinitionCleanup {
-    private static final Logger LOG = LoggerFactory.getLogger(DefinitionCleanup.class);
-
     private final Fibers fibers;
     private final Requests requests;
     private final CatalogService catalogs;
+    private final Chores<String> reads;
+    private final Deletions deletions;
+
+    /** For each index, a version that all its shards have published. An old one is only lower. */
+    private final Map<String, Long> published = new HashMap<>();
     /** What was unused at the last sweep. Waiting one more spares a node that has only just read the catalog, or a change under way. */
     private Set<String> suspects = Set.of();
 
@@ -40,20 +41,19 @@ public final class DefinitionCleanup {
         this.fibers = fibers;
         this.requests = bucket.requests(Priority.CLEANUP, () -> true);
         this.catalogs = catalogs;
+        this.reads = requests.chores(Chores.SHORT_MILLIS, 0);
+        this.deletions = requests.deletions();
     }
 
     public void sweep() {
-        try {
-            List<String> unused = unused(requests.list(Keys.DEFINITIONS), catalogs.current());
-            List<String> due = unused.stream().filter(suspects::contains).toList();
-            suspects = Set.copyOf(unused);
-            if (due.isEmpty()) return;
-            // An upload that the catalog does not name yet could still enter it, until the fence has risen.
-            fibers.await(catalogs.update(Catalog::withFenceRaised));
-            requests.delete(unused(due, catalogs.current()));
-        } catch (CorruptDataException | BlobException | SluiceException e) {
-            LOG.warn("the cleanup of mappings stopped early: {}", e.getMessage());
-        }
+        published.keySet().removeIf(uuid -> catalogs.current().byUuid(uuid) == null);
+        List<String> unused = unused(requests.list(Keys.DEFINITIONS), catalogs.current());
+        List<String> due = unused.stream().filter(suspects::contains).toList();
+        suspects = Set.copyOf(unused);
+        if (due.isEmpty()) return;
+        // An upload that the catalog does not name yet could still enter it, until the fence has risen.
+        fibers.await(catalogs.update(Catalog::withFenceRaised));
+        deletions.delete(unused(due, catalogs.current()));
     }
 
     private List<String> unused(List<String> keys, Catalog catalog) {
@@ -76,10 +76,15 @@ public final class DefinitionCleanup {
     }
 
     private long oldestInLogs(IndexMetadata index, Map<String, Head> heads) {
-        return index.shardIds().stream()
-                .mapToLong(shard -> publishedVersion(shard, heads))
-                .min()
-                .orElseThrow();
+        reads.run(
+                index.uuid(),
+                () -> published.put(
+                        index.uuid(),
+                        index.shardIds().stream()
+                                .mapToLong(shard -> publishedVersion(shard, heads))
+                                .min()
+                                .orElseThrow()));
+        return published.getOrDefault(index.uuid(), 0L);
     }
 
     /** A head that was read earlier can only give a lower version. So does 0, for a manifest that is gone by now. */
@@ -87,8 +92,11 @@ public final class DefinitionCleanup {
         Stored<Owner> stored = Stored.owner(requests, shard);
         if (stored == null || stored.value().isTombstone()) return 0;
         Owner owner = stored.value();
-        Head head = heads.computeIfAbsent(
-                owner.writer(), writer -> Stored.head(requests, writer).value());
+        Head head = heads.get(owner.writer());
+        if (head == null) {
+            head = Stored.head(requests, owner.writer()).value();
+            heads.put(owner.writer(), head);
+        }
         Head.Entry entry = head.entry(shard, owner.term());
         Pointer checkpoint = entry == null ? owner.base().checkpoint() : entry.checkpoint();
         if (checkpoint == null) return 0;

@@ -31,7 +31,12 @@ public record NodeStatus(
      * @param stopsWrites whether its primaries acknowledge nothing meanwhile
      * @param holdsUpFiles whether it may keep index files from being stored or fetched
      */
-    public record Problem(String reason, boolean stopsWrites, boolean holdsUpFiles) {}
+    public record Problem(String reason, boolean stopsWrites, boolean holdsUpFiles, List<ShardId> withoutPrimary) {
+        /** One that keeps no particular shard's primary from starting. */
+        public Problem(String reason, boolean stopsWrites, boolean holdsUpFiles) {
+            this(reason, stopsWrites, holdsUpFiles, List.of());
+        }
+    }
 
     /**
      * One searchable copy; a primary's node has one too.

@@ -57,8 +57,10 @@ public final class StatusDelta {
         write(base.load(), status.load(), out);
         out.list(
                 status.problems(),
-                (problem, to) ->
-                        to.string(problem.reason()).flag(problem.stopsWrites()).flag(problem.holdsUpFiles()));
+                (problem, to) -> to.string(problem.reason())
+                        .flag(problem.stopsWrites())
+                        .flag(problem.holdsUpFiles())
+                        .list(problem.withoutPrimary(), ShardId::writeTo));
     }
 
     public static NodeStatus read(NodeStatus base, Decoder in) {
@@ -72,7 +74,8 @@ public final class StatusDelta {
                 readChanges(base.copies(), CopyStatus::shard, StatusDelta::readCopy, in),
                 readChanges(base.primaries(), PrimaryStatus::shard, StatusDelta::readPrimary, in),
                 readLoad(base.load(), in),
-                in.list(from -> new NodeStatus.Problem(from.string(), from.flag(), from.flag())));
+                in.list(from ->
+                        new NodeStatus.Problem(from.string(), from.flag(), from.flag(), from.list(ShardId::readFrom))));
     }
 
     public static <T> Map<ShardId, T> byShard(List<T> values, Function<T, ShardId> shardOf) {

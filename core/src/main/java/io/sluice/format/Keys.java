@@ -19,7 +19,7 @@ public final class Keys {
 
     private static final Pattern OF_WRITER = Pattern.compile("writers/([^/]+)/(?:head|(log|packs)/(\\d{1,18}))");
     private static final Pattern OF_SHARD =
-            Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/segments/(\\d{1,18})-\\d+");
+            Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/segments/(\\d{1,18})-(\\d{1,18})");
 
     private static final Pattern OF_DEFINITION =
             Pattern.compile("definitions/([\\w-]{1,64})/(\\d{1,18})-(\\p{XDigit}{16})");
@@ -36,7 +36,7 @@ public final class Keys {
     public record WriterKey(String writer, Kind kind, long number) {}
 
     /** A key under a shard's {@code segments/}, with the term that wrote it. */
-    public record SegmentKey(ShardId shard, long term) {}
+    public record SegmentKey(ShardId shard, long term, long number) {}
 
     public record DefinitionKey(String indexUuid, long version, long tag) {}
 
@@ -106,7 +106,10 @@ public final class Keys {
 
     public static @Nullable SegmentKey parseSegmentKey(String key) {
         Matcher match = OF_SHARD.matcher(key);
-        return match.matches() ? new SegmentKey(ShardId.parse(match.group(1)), Long.parseLong(match.group(2))) : null;
+        return match.matches()
+                ? new SegmentKey(
+                        ShardId.parse(match.group(1)), Long.parseLong(match.group(2)), Long.parseLong(match.group(3)))
+                : null;
     }
 
     /** A key that has never been used, for testing the store. */

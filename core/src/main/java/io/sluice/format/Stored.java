@@ -12,14 +12,23 @@ public record Stored<T>(T value, String etag) {
     /** The shard's owner record, or null if the shard never had a primary. */
     public static @Nullable Stored<Owner> owner(Requests requests, ShardId shard) {
         BlobStore.Blob blob = requests.get(Keys.owner(shard));
-        return blob == null ? null : of(blob, Owner::decode);
+        return blob == null ? null : of(Keys.owner(shard), blob, Owner::decode);
     }
 
     /** A head exists before anything names its writer, and is never deleted. */
     public static Stored<Head> head(Requests requests, String writer) {
         BlobStore.Blob blob = requests.get(Keys.head(writer));
         if (blob == null) throw new CorruptDataException(Keys.head(writer) + " is missing from the bucket");
-        return of(blob, Head::decode);
+        return of(Keys.head(writer), blob, Head::decode);
+    }
+
+    /** Names the key if the object is damaged. */
+    public static <T> Stored<T> of(String key, BlobStore.Blob blob, Function<byte[], T> decoder) {
+        try {
+            return of(blob, decoder);
+        } catch (CorruptDataException e) {
+            throw new CorruptDataException(key + " is damaged (" + e.getMessage() + ")");
+        }
     }
 
     public static <T> Stored<T> of(BlobStore.Blob blob, Function<byte[], T> decoder) {

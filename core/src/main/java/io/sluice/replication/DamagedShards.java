@@ -35,12 +35,13 @@ final class DamagedShards {
         }
     }
 
-    /** A copy with a later term's checkpoint shows that the damage is mended. */
+    /** A copy with a later term's checkpoint shows that the damage is mended, unless the failure's term is not known. */
     SortedMap<ShardId, String> causes(Supplier<List<NodeStatus.CopyStatus>> copies) {
         if (failures.isEmpty()) return Collections.emptySortedMap();
         for (NodeStatus.CopyStatus copy : copies.get()) {
             Failure failure = failures.get(copy.shard());
-            if (failure != null && copy.applied().term() > failure.term()) failures.remove(copy.shard());
+            if (failure != null && failure.term() > 0 && copy.applied().term() > failure.term())
+                failures.remove(copy.shard());
         }
         failures.values().removeIf(failure -> node.now() - failure.atMillis() > REMEMBERED_MILLIS);
         SortedMap<ShardId, String> causes = new TreeMap<>();

@@ -77,7 +77,7 @@ final class PrimaryRole implements Takeover.Order {
                 if (order() != null && !orderIsVoid()) node.fibers().sleep(RETRY_MILLIS);
             } catch (RuntimeException e) {
                 LOG.error("cannot hold {}", shard, e);
-                damaged.onFailure(shard, highestTerm, e);
+                damaged.onFailure(shard, knownTerm(), e);
                 enter(NodeStatus.PrimaryState.FAILED);
                 layouts.await(() -> order() == null, FAILED_MILLIS);
             }
@@ -112,6 +112,17 @@ final class PrimaryRole implements Takeover.Order {
     @Override
     public void awaitNews(long millis) {
         copy().awaitRelease(highestTerm, millis);
+    }
+
+    @Override
+    public long knownTerm() {
+        Layout.Assignment order = order();
+        return Math.max(highestTerm, order == null ? 0 : order.replacesTerm());
+    }
+
+    @Override
+    public boolean needsItsData() {
+        return true;
     }
 
     private void takeAndHold() {

@@ -31,7 +31,7 @@ public record Borrowed(List<String> keys) {
     static Stored<Borrowed> read(Requests requests, ShardId shard) {
         BlobStore.Blob blob = requests.get(Keys.borrowed(shard));
         if (blob == null) throw new CorruptDataException(Keys.borrowed(shard) + " is missing from the bucket");
-        return Stored.of(blob, Borrowed::decode);
+        return Stored.of(Keys.borrowed(shard), blob, Borrowed::decode);
     }
 
     public byte[] encode() {

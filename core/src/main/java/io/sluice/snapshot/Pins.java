@@ -2,6 +2,7 @@ package io.sluice.snapshot;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.Chores;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Holds;
@@ -14,8 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Predicate;
 
 /**
  * Says which of a shard's unused objects no snapshot and no restored index needs either.
@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * the delete then lands does not matter. For fibers only.
  */
 public final class Pins {
-    private static final Logger LOG = LoggerFactory.getLogger(Pins.class);
     /** An old list is safe, and a deleted index may have hundreds of borrowers to ask. */
     private static final int GRACES_PER_READ_OF_BORROWED = 5;
 
@@ -35,33 +34,29 @@ public final class Pins {
     private final Map<String, KeySet> bySnapshot = new HashMap<>();
     private final Map<ShardId, Reading> byBorrower = new HashMap<>();
 
+    private final Chores<String> reads;
+
     private record Reading(KeySet keys, long atMillis) {}
 
     public Pins(Fibers fibers, Requests requests, long graceMillis) {
         this.fibers = fibers;
         this.requests = requests;
         this.borrowedLastsMillis = GRACES_PER_READ_OF_BORROWED * graceMillis;
+        this.reads = requests.chores(Chores.SHORT_MILLIS, graceMillis);
     }
 
     /**
-     * Those of the objects that may be deleted. There are none while that cannot be told.
+     * Those of the objects that may be deleted. One stays while that cannot be told.
      *
      * @param garbage objects under shards' {@code segments/}, which no present or later checkpoint of their own shard uses
      */
     public List<String> unpinned(List<String> garbage) {
         if (garbage.isEmpty()) return garbage;
-        try {
-            Holds holds = readHolds();
-            if (!holds.jobs().isEmpty()) return List.of();
-            List<String> free = outside(holds, garbage);
-            // A restored shard may have given an object back just after a snapshot of it pinned that object.
-            return free.isEmpty() || holds.loans().isEmpty() || holds.equals(readHolds()) ? free : List.of();
-        } catch (CorruptDataException e) {
-            LOG.warn(
-                    "cannot tell what snapshots need, so no shard's objects are deleted in this round: {}",
-                    e.getMessage());
-            return List.of();
-        }
+        Holds holds = readHolds();
+        if (!holds.jobs().isEmpty()) return List.of();
+        List<String> free = outside(holds, garbage);
+        // A restored shard may have given an object back just after a snapshot of it pinned that object.
+        return free.isEmpty() || holds.loans().isEmpty() || holds.equals(readHolds()) ? free : List.of();
     }
 
     private List<String> outside(Holds holds, List<String> garbage) {
@@ -69,31 +64,41 @@ public final class Pins {
         byBorrower.values().removeIf(reading -> fibers.millis() - reading.atMillis() >= borrowedLastsMillis);
         List<String> free = new ArrayList<>(garbage);
         for (SnapshotEntry entry : holds.snapshots()) {
-            if (entry.state() == SnapshotEntry.State.SUCCESS && !free.isEmpty())
-                free.removeIf(pinnedBy(entry.uuid())::contains);
+            if (entry.state() == SnapshotEntry.State.SUCCESS && !free.isEmpty()) free.removeIf(pinnedBy(entry.uuid()));
         }
-        for (Holds.Loan loan : holds.loans()) free.removeIf(key -> isBorrowed(key, loan));
+        for (Holds.Loan loan : holds.loans()) {
+            Map<Integer, Predicate<String>> byShard = new HashMap<>();
+            free.removeIf(key -> {
+                ShardId lender =
+                        Objects.requireNonNull(Keys.parseSegmentKey(key)).shard();
+                // A restored shard has the number of the shard that it came from.
+                return loan.lenders().contains(lender.indexUuid())
+                        && byShard.computeIfAbsent(
+                                        lender.number(), number -> borrowedBy(new ShardId(loan.borrower(), number)))
+                                .test(key);
+            });
+        }
         return free;
     }
 
-    private KeySet pinnedBy(String snapshotUuid) {
-        return bySnapshot.computeIfAbsent(snapshotUuid, _ -> {
-            SnapshotContent content = SnapshotContent.read(fibers, requests, snapshotUuid);
-            return fibers.call(() -> new KeySet(content.keys()));
-        });
+    private Predicate<String> pinnedBy(String uuid) {
+        if (!bySnapshot.containsKey(uuid))
+            reads.run(Keys.snapshot(uuid), () -> {
+                SnapshotContent content = SnapshotContent.read(fibers, requests, uuid);
+                bySnapshot.put(uuid, fibers.call(() -> new KeySet(content.keys())));
+            });
+        KeySet known = bySnapshot.get(uuid);
+        return known == null ? _ -> true : known::contains;
     }
 
-    /** A restored shard has the number of the shard that it came from. */
-    private boolean isBorrowed(String key, Holds.Loan loan) {
-        ShardId lender = Objects.requireNonNull(Keys.parseSegmentKey(key)).shard();
-        if (!loan.lenders().contains(lender.indexUuid())) return false;
-        return byBorrower
-                .computeIfAbsent(
-                        new ShardId(loan.borrower(), lender.number()),
-                        borrower -> new Reading(
-                                new KeySet(Borrowed.read(requests, borrower).value().keys().stream()), fibers.millis()))
-                .keys()
-                .contains(key);
+    private Predicate<String> borrowedBy(ShardId borrower) {
+        if (!byBorrower.containsKey(borrower))
+            reads.run(Keys.borrowed(borrower), () -> {
+                KeySet keys = new KeySet(Borrowed.read(requests, borrower).value().keys().stream());
+                byBorrower.put(borrower, new Reading(keys, fibers.millis()));
+            });
+        Reading known = byBorrower.get(borrower);
+        return known == null ? _ -> true : known.keys()::contains;
     }
 
     private Holds readHolds() {

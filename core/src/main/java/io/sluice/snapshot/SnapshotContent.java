@@ -7,6 +7,7 @@ import io.sluice.blob.Requests;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.format.Envelope;
 import io.sluice.format.Keys;
+import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,7 +35,8 @@ public record SnapshotContent(List<Index> indices) {
     public static SnapshotContent read(Fibers fibers, Requests requests, String uuid) {
         BlobStore.Blob blob = requests.get(Keys.snapshot(uuid));
         if (blob == null) throw new CorruptDataException(Keys.snapshot(uuid) + " is missing from the bucket");
-        return fibers.call(() -> decode(blob.bytes()));
+        return fibers.call(() ->
+                Stored.of(Keys.snapshot(uuid), blob, SnapshotContent::decode).value());
     }
 
     public byte[] encode() {

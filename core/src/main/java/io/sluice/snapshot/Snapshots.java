@@ -1,9 +1,10 @@
 package io.sluice.snapshot;
 
-import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
+import io.sluice.blob.Chores;
+import io.sluice.blob.Deletions;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.blob.StoreHealth;
@@ -15,7 +16,6 @@ import io.sluice.catalog.SnapshotEntry;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
-import io.sluice.runtime.Chore;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.Transport;
 import java.util.List;
@@ -28,12 +28,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Takes, restores and cleans up after snapshots. Any thread may call it, and no call blocks, unless it says otherwise. */
 public final class Snapshots {
-    private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
+
     /** The catalog lists them all, and a node that cleans up keeps 8 bytes for each object of each. */
     private static final int MAX_SNAPSHOTS = 500;
 
@@ -179,26 +177,23 @@ public final class Snapshots {
 
     /** The fiber that, while this node is the controller, gives up jobs whose nodes have died, and cleans up. */
     public void tend(BooleanSupplier isController, long graceMillis) {
-        Chore sweeping = new Chore(fibers, 0);
+        Requests requests = bucket.requests(Priority.CLEANUP, () -> true);
+        Chores<String> chores = requests.chores(0, graceMillis);
+        Deletions deletions = requests.deletions();
         for (long sweptAt = fibers.millis(); ; ) {
             fibers.sleep(ORPHANS_EVERY_MILLIS);
             if (!isController.getAsBoolean()) continue;
             jobs.endOrphans();
             if (fibers.millis() - sweptAt < graceMillis) continue;
             sweptAt = fibers.millis();
-            sweeping.run(this::sweep);
+            chores.run("snapshots", () -> sweep(requests, deletions));
         }
     }
 
     /** Deletes the objects of snapshots that are no longer listed. Each was listed before its object was written. */
-    private void sweep() {
-        Requests requests = bucket.requests(Priority.CLEANUP, () -> true);
-        try {
-            List<String> unlisted = unlisted(requests.list(Keys.SNAPSHOTS), catalogs.current());
-            if (!unlisted.isEmpty()) requests.delete(unlisted(unlisted, fibers.await(catalogs.refresh())));
-        } catch (CorruptDataException | BlobException | SluiceException e) {
-            LOG.warn("the cleanup of snapshots stopped early: {}", e.getMessage());
-        }
+    private void sweep(Requests requests, Deletions deletions) {
+        List<String> unlisted = unlisted(requests.list(Keys.SNAPSHOTS), catalogs.current());
+        if (!unlisted.isEmpty()) deletions.delete(unlisted(unlisted, fibers.await(catalogs.refresh())));
     }
 
     private static List<String> unlisted(List<String> keys, Catalog catalog) {

@@ -70,6 +70,11 @@ public record MeteredStore(BlobStore store, Priority priority, MeterRegistry met
     }
 
     @Override
+    public CompletableFuture<List<Upload>> listUploadsOf(String key) {
+        return count("list", "many", store.listUploadsOf(key));
+    }
+
+    @Override
     public CompletableFuture<Boolean> keepsVersionsOf(String key) {
         return count("get", kind(key), store.keepsVersionsOf(key));
     }

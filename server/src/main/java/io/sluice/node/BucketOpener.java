@@ -5,12 +5,14 @@ import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
 import io.sluice.catalog.BucketCatalog;
 import io.sluice.coordinator.ClusterClaims;
 import io.sluice.format.Keys;
 import io.sluice.probe.StartCheck;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.FailureTimers;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -33,6 +35,7 @@ record BucketOpener(
         if (!hasCatalog()) {
             if (onDisk != null) throw notTheDisks(onDisk, "is empty");
             requireNoOtherClusterRuns();
+            requireNoLostCatalog();
             formats.pass(false);
             // Nodes that race to create the catalog rely on the store's conditions.
             StartCheck.run(fibers, bucket, address);
@@ -59,6 +62,22 @@ record BucketOpener(
             if (running == null || hasCatalog()) return;
             if (last) throw new IllegalStateException(ClusterClaims.mixUp(running, "is empty"));
             fibers.sleep(ASK_EVERY_MILLIS);
+        }
+    }
+
+    /** A new cluster's cleanup would delete the definitions and snapshots of the old one. */
+    private void requireNoLostCatalog() {
+        Requests requests = bucket.requests(Priority.URGENT, () -> true).givingUp(GiveUp.IF_REFUSED);
+        for (String prefix : List.of(Keys.DEFINITIONS, Keys.SNAPSHOTS, Keys.SHARDS)) {
+            try {
+                List<String> keys = requests.list(prefix);
+                // Another node may have begun meanwhile, and a listing may be out of date.
+                if (!keys.isEmpty() && !hasCatalog() && requests.getStart(keys.getFirst(), 1) != null)
+                    throw new IllegalStateException("the bucket has no catalog, but it has " + keys.getFirst()
+                            + ". Put its catalog back, finish the copy-snapshot that was writing to it, or empty it.");
+            } catch (BlobException _) {
+                // The check of the store comes next, and says what it refuses.
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package io.sluice.node;
 
+import io.sluice.blob.Chores;
+import io.sluice.blob.Priority;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.DefinitionCleanup;
 import io.sluice.cluster.Layout;
@@ -12,7 +14,7 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.WriterFigures;
 import io.sluice.runtime.Fibers;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,14 +45,19 @@ record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalo
     void tendBucket() {
         Janitor janitor = new Janitor(node);
         DefinitionCleanup definitions = new DefinitionCleanup(node.fibers(), node.bucket(), catalog);
+        Chores<String> chores = node.bucket()
+                .requests(Priority.CLEANUP, () -> true)
+                .chores(Chores.SHORT_MILLIS, node.cleanupGraceMillis());
         while (true) {
             node.fibers().sleep(node.cleanupGraceMillis());
             if (!cluster.isController()) continue;
             // Finishes a deletion whose node died halfway. If this fails too, the next round tries again.
-            List<ShardId> deleted = catalog.current().deleted();
-            if (!deleted.isEmpty()) node.fibers().waitFor(catalog.retire(deleted), Fibers.FOREVER);
+            catalog.current().deleted().stream()
+                    .collect(Collectors.groupingBy(ShardId::indexUuid))
+                    .forEach((index, shards) ->
+                            chores.run(index, () -> node.fibers().waitFor(catalog.retire(shards), Fibers.FOREVER)));
             janitor.sweep(this::inCatalog);
-            definitions.sweep();
+            chores.run("definitions", definitions::sweep);
         }
     }
 

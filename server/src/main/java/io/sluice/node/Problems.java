@@ -16,6 +16,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /** Gathers what keeps this node from part of its work, for health to show. For fibers only. */
@@ -32,24 +33,30 @@ record Problems(StoreHealth store, DiskRoom room, CatalogService catalogs) {
         boolean stopsWrites = stuck != null && stuck.errand().key().startsWith(Keys.WRITERS);
         store.lastingTroubles()
                 .forEach((verb, reason) -> problems.add(new Problem(reason, stopsWrites, FOR_FILES.contains(verb))));
+        store.damage().forEach(cause -> problems.add(new Problem(cause, false, false)));
         String writeRefusal = replication.writeRefusal();
         if (writeRefusal != null) problems.add(new Problem(writeRefusal, false, false));
         String noRoom = room.problem();
         if (noRoom != null) problems.add(new Problem(noRoom, false, false));
-        namesByCause(replication.damagedShards())
-                .forEach((cause, names) -> problems.add(new Problem(
-                        "no primary can start for " + String.join(", ", names) + ": " + cause, false, false)));
+        Map<String, List<ShardId>> byCause = new TreeMap<>();
+        replication
+                .damagedShards()
+                .forEach((shard, cause) ->
+                        byCause.computeIfAbsent(cause, _ -> new ArrayList<>()).add(shard));
+        byCause.forEach((cause, shards) -> {
+            String names = namesOf(shards);
+            if (!names.isEmpty())
+                problems.add(new Problem("no primary can start for " + names + ": " + cause, false, false, shards));
+        });
         return problems;
     }
 
-    private Map<String, List<String>> namesByCause(Map<ShardId, String> causes) {
-        Map<String, List<String>> names = new TreeMap<>();
-        causes.forEach((shard, cause) -> {
+    private String namesOf(List<ShardId> shards) {
+        StringJoiner names = new StringJoiner(", ");
+        for (ShardId shard : shards) {
             IndexMetadata index = catalogs.current().byUuid(shard.indexUuid());
-            if (index != null)
-                names.computeIfAbsent(cause, _ -> new ArrayList<>())
-                        .add("[" + index.name() + "][" + shard.number() + "]");
-        });
-        return names;
+            if (index != null) names.add("[" + index.name() + "][" + shard.number() + "]");
+        }
+        return names.toString();
     }
 }

@@ -2,7 +2,10 @@ package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.blob.BlobStore;
 import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -74,6 +77,12 @@ final class FailedPrimaryTest {
                 .isTrue();
         assertThat(promises.history(BROKEN).latest().operations.cardinality()).isZero();
 
+        // A controller gives its order once it hears of the failure, which is after the forfeit is stored.
+        assertThat(world.runUntil(
+                        () -> first.primaries().stream()
+                                .anyMatch(primary -> primary.state() == NodeStatus.PrimaryState.FAILED),
+                        1_000))
+                .isTrue();
         assign(BROKEN, second, 1);
         world.runFor(3_000);
         assertThat(promises.history(BROKEN).latest().operations.cardinality()).isEqualTo(1);
@@ -102,6 +111,25 @@ final class FailedPrimaryTest {
         write(BROKEN, second);
         write(SOUND, first);
         assertThat(promises.history(SOUND).ownerTerm).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void aShardWhoseOwnerRecordIsLostDoesNotStartEmpty(long termKnownToTheController) {
+        assign(BROKEN, first, 0);
+        world.runFor(3_000);
+        write(BROKEN, first);
+        world.runFor(60_000);
+        BlobStore.Blob owner = bucket.objects().remove(Keys.owner(BROKEN));
+        assign(BROKEN, second, termKnownToTheController);
+        world.runFor(3_000);
+        assertThat(bucket.objects()).doesNotContainKey(Keys.owner(BROKEN));
+        assertThat(second.run().replication.damagedShards().get(BROKEN)).contains("owner is missing");
+
+        bucket.objects().put(Keys.owner(BROKEN), owner);
+        assign(BROKEN, second, 1);
+        world.runFor(10_000);
+        write(BROKEN, second);
     }
 
     private void write(ShardId shard, SimNode node) {

@@ -53,6 +53,7 @@ final class ModelStorage implements ShardStorage {
     private long servedSeqNo = -1;
     private boolean closed;
     private boolean readsFail;
+    private boolean fullOfServedFiles;
 
     ModelStorage(Folder folder, BooleanSupplier diskFull, BiConsumer<CheckpointId, BitSet> onServe) {
         this.folder = folder;
@@ -170,6 +171,11 @@ final class ModelStorage implements ShardStorage {
         };
     }
 
+    /** Nothing more fits beside the files that its reader pins, until it is closed. */
+    void fillWithServedFiles() {
+        fullOfServedFiles = true;
+    }
+
     void failReads() {
         readsFail = true;
     }
@@ -215,7 +221,7 @@ final class ModelStorage implements ShardStorage {
 
     private void checkSpace() throws IOException {
         if (closed) throw new IOException("the shard is closed");
-        if (diskFull.getAsBoolean() || folder.files().containsKey(SUPERSEDED))
+        if (diskFull.getAsBoolean() || fullOfServedFiles || folder.files().containsKey(SUPERSEDED))
             throw new IOException("no space left on device");
     }
 }

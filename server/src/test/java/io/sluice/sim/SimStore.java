@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,12 @@ public final class SimStore implements BlobStore {
 
         public long cutOffUntil;
         public long slowUntil;
+
+        /** As MinIO does after a restart, it lists unfinished uploads only by their key. */
+        boolean forgetsUploads;
+
+        /** The keys whose reads and deletes are always refused. */
+        Predicate<String> refused = _ -> false;
     }
 
     private final World world;
@@ -43,7 +50,12 @@ public final class SimStore implements BlobStore {
 
     @Override
     public CompletableFuture<Blob> get(String key) {
-        return request(20, () -> bucket.get(key));
+        return request(20, () -> bucket.get(unlessRefused(key)));
+    }
+
+    private String unlessRefused(String key) {
+        if (faults.refused.test(key)) throw SimBucket.failure(Kind.REFUSED, key);
+        return key;
     }
 
     @Override
@@ -54,7 +66,7 @@ public final class SimStore implements BlobStore {
 
     @Override
     public CompletableFuture<Void> read(String key, long offset, long length, Sink sink) {
-        return request(20, () -> bucket.get(key).bytes()).thenAccept(bytes -> {
+        return request(20, () -> bucket.get(unlessRefused(key)).bytes()).thenAccept(bytes -> {
             if (offset + length > bytes.length) throw SimBucket.failure(Kind.REFUSED, "a range past the end of " + key);
             int count = (int) (world.chance(faults.rate) ? world.random().nextLong(length + 1) : length);
             try {
@@ -73,7 +85,8 @@ public final class SimStore implements BlobStore {
 
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
-        return command(() -> bucket.delete(keys));
+        return command(
+                () -> bucket.delete(keys.stream().map(this::unlessRefused).toList()));
     }
 
     @Override
@@ -107,7 +120,16 @@ public final class SimStore implements BlobStore {
 
     @Override
     public CompletableFuture<List<Upload>> listUploads() {
-        return request(20, bucket::uploads);
+        return request(20, () -> faults.forgetsUploads ? List.of() : bucket.uploads());
+    }
+
+    @Override
+    public CompletableFuture<List<Upload>> listUploadsOf(String key) {
+        return request(
+                20,
+                () -> bucket.uploads().stream()
+                        .filter(upload -> upload.key().equals(key))
+                        .toList());
     }
 
     private CompletableFuture<String> upload(Body body, Function<byte[], String> effect) {

@@ -29,13 +29,15 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /**
  * A {@link BlobStore} on any store that speaks S3. Each instance has its own connections. Against a store group, a
- * listing or delete that spans partitions sends one request to each.
+ * listing or delete that spans partitions sends one request to each. A delete that leaves markers sends a second for those.
  */
 public final class S3BlobStore implements BlobStore, Closeable {
     /** A store syncs an upload before it answers, so a large one may be silent for a second more per this many bytes. */
     private static final long SYNCED_BYTES_PER_SECOND = 4 << 20;
     /** S3 may take minutes to join the parts. */
     private static final Duration COMPLETE_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final String NO_VERSION = "null";
 
     private final String bucket;
     private final Executor threads;
@@ -226,12 +228,28 @@ public final class S3BlobStore implements BlobStore, Closeable {
     }
 
     @Override
+    public CompletableFuture<List<Upload>> listUploadsOf(String key) {
+        return Call.start(
+                threads,
+                "LIST uploads of " + key,
+                stallTimeout.multipliedBy(2),
+                _ -> holderOf(key)
+                        .listMultipartUploads(
+                                request -> request.bucket(bucket).prefix(key).encodingType(EncodingType.URL))
+                        .uploads()
+                        .stream()
+                        .filter(upload -> upload.key().equals(key))
+                        .map(upload -> new Upload(key, upload.uploadId()))
+                        .toList());
+    }
+
+    @Override
     public CompletableFuture<Boolean> keepsVersionsOf(String key) {
         return Call.start(threads, "HEAD " + key, stallTimeout, _ -> {
             String version = holderOf(key)
                     .headObject(request -> request.bucket(bucket).key(key))
                     .versionId();
-            return version != null && !version.equals("null");
+            return isVersion(version);
         });
     }
 
@@ -242,14 +260,37 @@ public final class S3BlobStore implements BlobStore, Closeable {
         http.close();
     }
 
+    /** With versioning suspended a delete leaves a marker, of the version "null". No key is used again, so nothing else would replace it. */
     private void deleteFrom(S3Client holder, List<ObjectIdentifier> objects) {
-        DeleteObjectsResponse reply = holder.deleteObjects(request ->
-                request.bucket(bucket).delete(all -> all.objects(objects).quiet(true)));
+        DeleteObjectsResponse reply =
+                holder.deleteObjects(request -> request.bucket(bucket).delete(all -> all.objects(objects)));
+        List<ObjectIdentifier> markers = reply.deleted().stream()
+                .filter(deleted ->
+                        Boolean.TRUE.equals(deleted.deleteMarker()) && !isVersion(deleted.deleteMarkerVersionId()))
+                .map(deleted -> ObjectIdentifier.builder()
+                        .key(deleted.key())
+                        .versionId(NO_VERSION)
+                        .build())
+                .toList();
+        if (!markers.isEmpty())
+            requireNoErrors(
+                    holder.deleteObjects(request -> request.bucket(bucket)
+                            .delete(all -> all.objects(markers).quiet(true))),
+                    "delete markers (s3:DeleteObjectVersion)");
+        requireNoErrors(reply, "keys");
+    }
+
+    /** MinIO leaves out an id that S3 gives as "null". */
+    private static boolean isVersion(@Nullable String id) {
+        return id != null && !id.equals(NO_VERSION);
+    }
+
+    private static void requireNoErrors(DeleteObjectsResponse reply, String what) {
         if (reply.errors().isEmpty()) return;
         S3Error first = reply.errors().getFirst();
         throw new BlobException(
                 "AccessDenied".equals(first.code()) ? Kind.REFUSED : Kind.UNKNOWN,
-                reply.errors().size() + " keys were not deleted, such as " + first.key() + ": " + first.code(),
+                reply.errors().size() + " " + what + " were not deleted, such as " + first.key() + ": " + first.code(),
                 null);
     }
 

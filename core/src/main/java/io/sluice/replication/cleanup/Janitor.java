@@ -1,9 +1,9 @@
 package io.sluice.replication.cleanup;
 
-import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
-import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.Chores;
+import io.sluice.blob.Deletions;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
@@ -16,7 +16,6 @@ import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Seals;
 import io.sluice.replication.takeover.Succession;
-import io.sluice.runtime.Chore;
 import io.sluice.runtime.Fibers;
 import io.sluice.snapshot.Pins;
 import java.util.ArrayList;
@@ -31,13 +30,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Removes the packs and logs of dead writers, and those objects of deleted shards that nothing pins. Heads, seals and owners stay. */
 public final class Janitor {
-    private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
     /** A slot with a record is longer. */
     private static final int SEAL_BYTES = LogSlot.SEAL.encode().length;
 
@@ -52,7 +47,9 @@ public final class Janitor {
     private final Set<ShardId> retired = new HashSet<>();
 
     private final Pins pins;
-    private final List<Chore> chores;
+    private final Chores<String> steps;
+    private final Chores<String> items;
+    private final Deletions deletions;
 
     private Set<String> suspects = Set.of();
 
@@ -61,25 +58,16 @@ public final class Janitor {
         this.requests = node.bucket().requests(Priority.CLEANUP, () -> true);
         this.seals = new Seals(node.fibers(), requests);
         this.pins = new Pins(node.fibers(), requests, node.cleanupGraceMillis());
-        this.chores = Stream.generate(() -> new Chore(node.fibers(), node.cleanupGraceMillis()))
-                .limit(3)
-                .toList();
+        this.steps = requests.chores(node.cleanupGraceMillis(), node.cleanupGraceMillis());
+        this.items = requests.chores(Chores.SHORT_MILLIS, node.cleanupGraceMillis());
+        this.deletions = requests.deletions();
     }
 
     /** {@code inCatalog} only saves requests: a shard's objects go only if its owner record is the tombstone. */
     public void sweep(Predicate<ShardId> inCatalog) {
-        // A step that the store refuses holds up no other.
-        run(chores.get(0), this::sweepWriters);
-        run(chores.get(1), () -> sweepDeletedShards(inCatalog));
-        run(chores.get(2), () -> abortUploads(ofDeletedShards(inCatalog)));
-    }
-
-    private static void run(Chore chore, Runnable step) {
-        try {
-            chore.run(step);
-        } catch (CorruptDataException | BlobException e) {
-            LOG.error("cleanup stopped early: {}", e.getMessage());
-        }
+        steps.run("dead writers", this::sweepWriters);
+        steps.run("deleted shards", () -> sweepDeletedShards(inCatalog));
+        steps.run("unfinished uploads", () -> abortUploads(ofDeletedShards(inCatalog)));
     }
 
     private void sweepWriters() {
@@ -98,17 +86,13 @@ public final class Janitor {
         Succession succession = new Succession(requests);
         List<String> garbage = new ArrayList<>();
         keysByWriter.forEach((writer, keys) -> {
-            try {
-                if (notRunning.contains(writer)) finishIfUnneeded(writer, succession);
-            } catch (CorruptDataException e) {
-                LOG.error("cannot clean up after writer {}: {}", writer, e.getMessage());
-            }
+            if (notRunning.contains(writer)) items.run(Keys.head(writer), () -> finishIfUnneeded(writer, succession));
             Long sealSlot = finished.get(writer);
             if (sealSlot == null) return;
             keys.stream().filter(key -> !key.equals(Keys.log(writer, sealSlot))).forEach(garbage::add);
         });
         suspects = notRunning;
-        requests.delete(garbage);
+        deletions.delete(garbage);
     }
 
     /** Every writer that ever ran has left these, so the listing alone must tell them from what is worth a look. */
@@ -154,7 +138,7 @@ public final class Janitor {
         retired.retainAll(garbage.stream()
                 .map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key)).shard())
                 .collect(Collectors.toSet()));
-        requests.delete(pins.unpinned(garbage));
+        new UploadNotes(requests, items, deletions).deleteWithTheirUploads(pins.unpinned(garbage));
     }
 
     private Predicate<String> ofDeletedShards(Predicate<ShardId> inCatalog) {
@@ -163,7 +147,10 @@ public final class Janitor {
             Keys.SegmentKey segment = Keys.parseSegmentKey(key);
             if (segment == null || inCatalog.test(segment.shard())) return false;
             ShardId shard = segment.shard();
-            if (!retired.contains(shard) && seen.add(shard) && isRetired(shard)) retired.add(shard);
+            if (!retired.contains(shard) && seen.add(shard))
+                items.run(Keys.owner(shard), () -> {
+                    if (isRetired(shard)) retired.add(shard);
+                });
             return retired.contains(shard);
         };
     }
@@ -171,7 +158,7 @@ public final class Janitor {
     private void abortUploads(Predicate<String> ofDeletedShard) {
         requests.unfinishedUploads().stream()
                 .filter(upload -> ofDeletedShard.test(upload.key()))
-                .forEach(requests::abort);
+                .forEach(upload -> items.run(upload.id(), () -> requests.abort(upload)));
     }
 
     private boolean isRetired(ShardId shard) {

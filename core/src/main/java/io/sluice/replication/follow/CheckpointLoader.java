@@ -165,6 +165,7 @@ final class CheckpointLoader {
     /** Deletes the local files that neither the applied checkpoint nor a pending merge needs. */
     void tidy(Manifest applied) {
         merges.onApplied(applied.id());
+        merges.resume();
         keepOnlyFilesOf(applied);
         mayHaveLeftovers = false;
     }

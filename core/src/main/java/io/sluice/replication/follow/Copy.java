@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
@@ -55,6 +56,7 @@ public final class Copy {
     private boolean promoting;
     private int failures;
     private @Nullable String failure;
+    private @Nullable CorruptDataException damage;
 
     Copy(NodeContext node, ShardId shard, SliceFetcher sliceFetcher) {
         this.node = node;
@@ -110,7 +112,7 @@ public final class Copy {
         promoting = false;
         if (!open || abandoned) throw new CancellationException("the copy is no longer wanted as a primary");
         if (loader == null || goal.isAfter(appliedId()))
-            throw new UncheckedIOException(new IOException("cannot load " + goal + ": " + failure));
+            throw new UncheckedIOException(new IOException("cannot load " + goal + ": " + failure, damage));
         if (appliedId().isAfter(goal)) throw new CancellationException("a later term has published");
         return applied;
     }
@@ -274,11 +276,30 @@ public final class Copy {
         // Cleanup has passed the checkpoint that it aimed at. The files so far stay, and a newer head has the rest.
         if (gone) source.readSoon();
         failure = String.valueOf(e.getMessage());
+        damage = gone ? new CorruptDataException("an object is missing (" + failure + ")") : damageIn(e);
         if (!gone || promoting) failures++;
+        if (damage == null && isHeldByItsOwnView(e)) close();
         if (gone) LOG.info("{} plans again: {}", shard, failure);
         else LOG.warn("{} could not apply {}", shard, latestId(), e);
         changes.announce();
         node.statusChanged().run();
+    }
+
+    private static @Nullable CorruptDataException damageIn(@Nullable Throwable failure) {
+        if (failure == null) return null;
+        return failure instanceof CorruptDataException found ? found : damageIn(failure.getCause());
+    }
+
+    /**
+     * A checkpoint that no longer serves still pins its files, which may be just what keeps the next from fitting the disk. A copy
+     * that is closed is opened again without it.
+     */
+    private boolean isHeldByItsOwnView(RuntimeException e) {
+        boolean ofTheDisk = e instanceof UncheckedIOException
+                || (e instanceof BlobException blob && blob.kind() == BlobException.Kind.LOCAL);
+        boolean isPrimary =
+                promoting || (publishedHere != null && publishedHere.id().equals(latestId()));
+        return ofTheDisk && !isPrimary && applied != null && failures >= FAILURES_TO_REPORT && !proofs.serving();
     }
 
     private boolean behind() {

@@ -92,7 +92,7 @@ final class Downloader {
                     .filter(stripe -> stripe.position() < stripe.end())
                     .map(stripe -> fibers.run(() -> fetchStripe(file, stripe, requests)))
                     .toList());
-            fibers.perform(download::finish);
+            fibers.perform(() -> FileReceiver.finish(download, file));
         } finally {
             fibers.perform(download::close);
         }

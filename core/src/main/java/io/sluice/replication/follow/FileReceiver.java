@@ -52,6 +52,15 @@ final class FileReceiver implements Requests.Resumable, Closeable {
         }
     }
 
+    /** Names the object if the file is damaged. */
+    static void finish(ShardStorage.Download download, StoredFile file) throws IOException {
+        try {
+            download.finish();
+        } catch (CorruptDataException e) {
+            throw new CorruptDataException(file.key() + " is damaged (" + e.getMessage() + ")");
+        }
+    }
+
     synchronized void requireComplete() throws IOException {
         if (!remaining.isEmpty())
             throw new IOException(
@@ -70,7 +79,7 @@ final class FileReceiver implements Requests.Resumable, Closeable {
             }
             try (ShardStorage.Download whole = current) {
                 current = null;
-                whole.finish();
+                finish(whole, file);
             }
             remaining.remove();
             nextOffset = file.extent().end();

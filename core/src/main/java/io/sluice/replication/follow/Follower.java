@@ -55,8 +55,8 @@ public final class Follower {
         this.node = node;
         this.onSealed = onSealed;
         this.sliceFetcher = new SliceFetcher(node);
-        this.headReader = new HeadReader(node, this::learn);
         this.wake = new Signal(node.fibers());
+        this.headReader = new HeadReader(node, this::learn, wake::raise);
     }
 
     public void start() {

@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
@@ -8,25 +9,34 @@ import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Moment;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a writer's head for all the copies that follow it, and draws their freshness proofs from it. Only a read
  * proves anything: a hint may have waited in a queue.
  */
 final class HeadReader {
+    private static final Logger LOG = LoggerFactory.getLogger(HeadReader.class);
+
     private final NodeContext node;
+    private final Runnable onOwnerRead;
+    private final Set<Copy> readingOwner = new HashSet<>();
     private final BiConsumer<Head, List<Copy>> onHead;
 
-    HeadReader(NodeContext node, BiConsumer<Head, List<Copy>> onHead) {
+    /** {@code onOwnerRead} runs after each read of an owner record, which may have made a read of a head due. */
+    HeadReader(NodeContext node, BiConsumer<Head, List<Copy>> onHead, Runnable onOwnerRead) {
+        this.onOwnerRead = onOwnerRead;
         this.node = node;
         this.onHead = onHead;
     }
@@ -43,20 +53,31 @@ final class HeadReader {
         Moment sentAt = Moment.now(node.fibers());
         Head head = Stored.head(requests, writer).value();
         onHead.accept(head, copies);
-        List<CompletableFuture<Void>> ownerReads = new ArrayList<>();
         terms.forEach((copy, term) -> {
             if (!proveIfHeld(head, copy, sentAt) && !canWait(copy))
-                ownerReads.add(node.fibers().run(() -> proveByOwner(head, copy, term, sentAt)));
+                startOwnerRead(copy, () -> proveByOwner(head, copy, term, sentAt));
         });
-        node.fibers().awaitAll(ownerReads);
     }
 
     void findOwners(List<Copy> copies) {
-        Requests requests = requestsFor(copies, _ -> true);
-        node.fibers()
-                .awaitAll(copies.stream()
-                        .map(copy -> node.fibers().run(() -> readOwner(requests, copy)))
-                        .toList());
+        for (Copy copy : copies)
+            startOwnerRead(copy, () -> readOwner(node.bucket().requests(Priority.URGENT, copy::isOpen), copy));
+    }
+
+    /** Nothing waits for it, so a record that cannot be read holds up no other copy's proofs. */
+    private void startOwnerRead(Copy copy, Runnable read) {
+        if (!readingOwner.add(copy)) return;
+        node.fibers().start(() -> {
+            try {
+                read.run();
+            } catch (CancellationException _) {
+                // It was closed meanwhile, or has heard of a later term.
+            } catch (CorruptDataException e) {
+                LOG.error("cannot follow {}: {}", copy.shard(), e.getMessage());
+            }
+            readingOwner.remove(copy);
+            onOwnerRead.run();
+        });
     }
 
     /** Nobody else can claim a shard that an unsealed head holds, so that head had the latest checkpoint. */

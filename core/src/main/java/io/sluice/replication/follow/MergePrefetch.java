@@ -92,6 +92,15 @@ final class MergePrefetch {
         stop(merge -> merge.files.stream().anyMatch(stored -> files.contains(stored.file())));
     }
 
+    /** Goes on with the merges that were handed over only in part, as when a checkpoint shares a dictionary with one. */
+    void resume() {
+        for (Merge merge : merges.values()) {
+            if (!merge.stopped || merge.ready || merge.goneAt != null) continue;
+            merge.stopped = false;
+            merge.fetch = node.fibers().run(() -> fetch(merge));
+        }
+    }
+
     /** Forgets the merges that the applied checkpoint either uses or never will. */
     void onApplied(CheckpointId applied) {
         Predicate<Merge> over = merge -> merge.goneAt != null && !merge.goneAt.isAfter(applied);

@@ -123,16 +123,17 @@ final class MergesAhead {
 
     /**
      * A replica that stops serving meanwhile is still waited for, or a short outage of the store would release the merge
-     * to no replica at all, and none could serve until it had fetched it.
+     * to no replica at all, and none could serve until it had fetched it. For the same reason, if none has served since the merge
+     * ended, all are waited for.
      */
     private MergeWait.Verdict awaitReplicas(String key, Set<String> onceHealthy) {
         MergeWait wait = new MergeWait();
         while (wanted.getAsBoolean()) {
             onceHealthy.addAll(roster.healthyReplicas(node.name(), node.now()));
             Map<String, MergeReport> reports = new TreeMap<>();
-            onceHealthy.stream()
-                    .filter(roster::isListed)
-                    .forEach(replica -> reports.put(replica, roster.merge(replica, key)));
+            List<String> awaited = onceHealthy.stream().filter(roster::isListed).toList();
+            for (String replica : awaited.isEmpty() ? roster.listedReplicas(node.name()) : awaited)
+                reports.put(replica, roster.merge(replica, key));
             MergeWait.Verdict verdict = wait.judge(reports, node.now());
             if (verdict != MergeWait.Verdict.WAIT) return verdict;
             node.fibers().sleep(POLL_MILLIS);

@@ -129,6 +129,11 @@ final class Roster {
                 .collect(Collectors.toSet());
     }
 
+    /** The other nodes that are alive and have a copy, whether or not it serves. */
+    List<String> listedReplicas(String self) {
+        return listed.stream().filter(node -> !node.equals(self)).toList();
+    }
+
     boolean isListed(String node) {
         return listed.contains(node);
     }

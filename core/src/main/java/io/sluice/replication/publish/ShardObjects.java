@@ -1,11 +1,14 @@
 package io.sluice.replication.publish;
 
 import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
 import io.sluice.format.Bundle;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
+import io.sluice.replication.cleanup.UploadNotes;
 import io.sluice.replication.message.NodeContext;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -30,15 +33,21 @@ final class ShardObjects {
 
     /** Fills and stores a new object. The caller must record its use before it next waits, or cleanup may take it. */
     <T> T store(Priority priority, Function<Bundle, T> fill) {
-        Bundle bundle = new Bundle(Keys.segment(shard, term, written++));
+        Keys.SegmentKey place = new Keys.SegmentKey(shard, term, written++);
+        Bundle bundle = new Bundle(Keys.segment(shard, term, place.number()));
         T result = fill.apply(bundle);
-        uploading.add(bundle.key());
+        Requests requests = node.bucket().requests(priority, wanted);
+        Bundle note = requests.needsParts(bundle.length()) ? new Bundle(UploadNotes.keyFor(place)) : null;
+        List<Bundle> bundles = note == null ? List.of(bundle) : List.of(note, bundle);
+        bundles.forEach(each -> uploading.add(each.key()));
         try {
-            bundle.upload(node.bucket().requests(priority, wanted));
+            bundles.forEach(each -> each.upload(requests));
             return result;
         } finally {
-            uploading.remove(bundle.key());
-            retention.onFound(bundle.key());
+            for (Bundle each : bundles) {
+                uploading.remove(each.key());
+                retention.onFound(each.key());
+            }
         }
     }
 

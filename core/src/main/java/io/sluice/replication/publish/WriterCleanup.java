@@ -1,14 +1,15 @@
 package io.sluice.replication.publish;
 
-import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.Chores;
+import io.sluice.blob.Deletions;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
+import io.sluice.replication.cleanup.UploadNotes;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Succession;
-import io.sluice.runtime.Chore;
 import io.sluice.snapshot.Borrowed;
 import io.sluice.snapshot.Pins;
 import java.util.ArrayList;
@@ -16,8 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Deletes what a running writer no longer needs: log slots, packs, and its shards' own objects. Every limit comes from
@@ -25,7 +24,6 @@ import org.slf4j.LoggerFactory;
  * uses. Listings only suggest candidates. A step that the store refuses holds up no other.
  */
 final class WriterCleanup {
-    private static final Logger LOG = LoggerFactory.getLogger(WriterCleanup.class);
     /** Orphans are rare, and looking for them costs a request per shard. */
     private static final int ROUNDS_PER_SWEEP = 10;
 
@@ -38,10 +36,9 @@ final class WriterCleanup {
     private final List<Released> released = new ArrayList<>();
     private final Map<Tenure, Long> sweptInRound = new HashMap<>();
     private final Pins pins;
-    private final Chore forgetting;
-    private final Chore sweeping;
-    private final Chore aborting;
-    private final Chore deleting;
+    private final Chores<String> steps;
+    private final Chores<String> items;
+    private final Deletions deletions;
     private long round;
 
     /** How many log slots and packs, together, are known to be deleted. */
@@ -52,11 +49,10 @@ final class WriterCleanup {
         this.writer = writer;
         this.requests = node.bucket().requests(Priority.CLEANUP, writer::running);
         this.pins = new Pins(node.fibers(), requests, node.cleanupGraceMillis());
-        long patience = node.cleanupGraceMillis() / 2;
-        this.forgetting = new Chore(node.fibers(), patience);
-        this.sweeping = new Chore(node.fibers(), patience);
-        this.aborting = new Chore(node.fibers(), patience);
-        this.deleting = new Chore(node.fibers(), patience);
+        long sweepMillis = ROUNDS_PER_SWEEP * node.cleanupGraceMillis() / 2;
+        this.steps = requests.chores(node.cleanupGraceMillis() / 2, node.cleanupGraceMillis());
+        this.items = requests.chores(Chores.SHORT_MILLIS, sweepMillis);
+        this.deletions = requests.deletions();
     }
 
     void onReleased(ShardId shard, long term, long oldestPack) {
@@ -69,23 +65,27 @@ final class WriterCleanup {
         while (writer.running()) {
             node.fibers().sleep(node.cleanupGraceMillis() / 2);
             round++;
-            forgetting.run(this::forgetReleased);
-            sweeping.run(this::sweep);
-            deleting.run(this::deleteGarbage);
+            steps.run("released shards", this::forgetReleased);
+            steps.run("orphans", this::sweep);
+            steps.run("log slots and packs", this::deleteSlotsAndPacks);
+            steps.run("shards' objects", this::deleteObjects);
         }
     }
 
-    /** The log slots and packs that nothing needs and that are not yet deleted. */
+    /** The log slots and packs that nothing needs and that are not yet deleted, and whatever the store refuses to delete. */
     long backlog() {
-        return Math.max(0, writer.publisher().head().firstSlotKept() + oldestPack() - deletedSlotsAndPacks);
+        return Math.max(0, writer.publisher().head().firstSlotKept() + oldestPack() - deletedSlotsAndPacks)
+                + deletions.waiting();
     }
 
     private void forgetReleased() {
         Succession succession = new Succession(requests);
         for (Released past : List.copyOf(released)) {
-            if (!succession.isOver(past.shard(), past.term())) continue;
-            released.remove(past);
-            writer.publisher().forget(past.shard(), past.term());
+            items.run(Keys.owner(past.shard()), () -> {
+                if (!succession.isOver(past.shard(), past.term())) return;
+                released.remove(past);
+                writer.publisher().forget(past.shard(), past.term());
+            });
         }
     }
 
@@ -100,29 +100,27 @@ final class WriterCleanup {
         if (due.isEmpty()) return;
         for (Tenure tenure : due) {
             sweptInRound.put(tenure, round);
-            List<String> keys = requests.list(Keys.shard(tenure.shard()));
-            keys.stream()
-                    .filter(key -> mayJudge(tenure, key))
-                    .forEach(tenure.checkpoints().retention()::onFound);
-            if (keys.contains(Keys.borrowed(tenure.shard()))) giveBack(tenure);
+            items.run(Keys.shard(tenure.shard()), () -> sweep(tenure));
         }
-        aborting.run(() -> abortUploads(due));
+        steps.run("unfinished uploads", () -> abortUploads(due));
     }
 
-    /** A restored shard never deletes what it borrowed. It only says what it is done with. */
-    private void giveBack(Tenure tenure) {
-        try {
+    private void sweep(Tenure tenure) {
+        List<String> keys = requests.list(Keys.shard(tenure.shard()));
+        keys.stream()
+                .filter(key -> mayJudge(tenure, key))
+                .forEach(tenure.checkpoints().retention()::onFound);
+        // A restored shard never deletes what it borrowed. It only says what it is done with.
+        if (keys.contains(Keys.borrowed(tenure.shard())))
             Borrowed.keepOnly(requests, tenure.shard(), tenure.checkpoints().inUse());
-        } catch (CorruptDataException e) {
-            LOG.error("{} keeps all that it borrowed: {}", tenure.shard(), e.getMessage());
-        }
     }
 
     private void abortUploads(List<Tenure> tenures) {
         for (BlobStore.Upload upload : requests.unfinishedUploads()) {
             if (tenures.stream()
                     .anyMatch(tenure -> mayJudge(tenure, upload.key())
-                            && !tenure.checkpoints().isUploading(upload.key()))) requests.abort(upload);
+                            && !tenure.checkpoints().isUploading(upload.key())))
+                items.run(upload.id(), () -> requests.abort(upload));
         }
     }
 
@@ -132,7 +130,7 @@ final class WriterCleanup {
         return segment != null && segment.shard().equals(tenure.shard()) && segment.term() <= tenure.term();
     }
 
-    private void deleteGarbage() {
+    private void deleteSlotsAndPacks() {
         List<String> listed = requests.list(Keys.writer(writer.id()));
         long logStart = writer.publisher().head().firstSlotKept();
         long oldestPack = oldestPack();
@@ -147,14 +145,17 @@ final class WriterCleanup {
             };
             if (parsed.number() < firstKept) garbage.add(key);
         }
+        deletions.delete(garbage);
+        deletedSlotsAndPacks = logStart + oldestPack;
+    }
+
+    private void deleteObjects() {
         List<Tenure> tenures = writer.tenures();
         List<String> objects = pins.unpinned(tenures.stream()
                 .flatMap(tenure -> tenure.checkpoints().garbage().stream().filter(key -> mayJudge(tenure, key)))
                 .toList());
         tenures.forEach(tenure -> tenure.checkpoints().retention().onDeleted(objects));
-        garbage.addAll(objects);
-        requests.delete(garbage);
-        deletedSlotsAndPacks = logStart + oldestPack;
+        new UploadNotes(requests, items, deletions).deleteWithTheirUploads(objects);
     }
 
     private long oldestPack() {

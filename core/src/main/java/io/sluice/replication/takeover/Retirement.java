@@ -23,6 +23,16 @@ public final class Retirement {
             public void check(long ownerTerm) {}
 
             @Override
+            public long knownTerm() {
+                return 0;
+            }
+
+            @Override
+            public boolean needsItsData() {
+                return false;
+            }
+
+            @Override
             public boolean awaitsRelease() {
                 return true;
             }

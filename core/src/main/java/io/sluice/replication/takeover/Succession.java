@@ -24,8 +24,9 @@ public final class Succession {
     public boolean isOver(ShardId shard, long term) {
         if (settledAfter(shard, term)) return true;
         Stored<Owner> stored = Stored.owner(requests, shard);
+        // A tombstone that replaces a lost record starts the terms again.
+        if (stored != null && stored.value().isTombstone()) return true;
         if (stored == null || stored.value().term() <= term) return false;
-        if (stored.value().isTombstone()) return true;
         for (Head.Entry entry :
                 Stored.head(requests, stored.value().writer()).value().entries()) {
             if (entry.settled()) settledTerms.merge(entry.shard(), entry.term(), Math::max);

@@ -1,5 +1,7 @@
 package io.sluice.replication.takeover;
 
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Hedging;
@@ -25,6 +27,7 @@ public final class Takeover {
     /** Enough for a takeover that replays nothing. */
     static final long LITTLE_MEMORY_BYTES = 64 << 10;
 
+    private static final int LISTING_TRIES = 3;
     private static final long RELEASE_POLL_MILLIS = 500;
 
     /** A release takes a moment. An owner that has not made one by now is not going to. */
@@ -43,6 +46,12 @@ public final class Takeover {
 
         /** Waits for news of a release, at most that long. */
         void awaitNews(long millis);
+
+        /** A term that the shard is known to have had, or 0. */
+        long knownTerm();
+
+        /** False if the shard is taken only to end it. */
+        boolean needsItsData();
     }
 
     private record Deposed(Head head, SealedLog log) {}
@@ -72,6 +81,12 @@ public final class Takeover {
     /** Throws {@link CancellationException} if the order falls. {@code writer} has a head already, or is the tombstone. */
     public Won claim(ShardId shard, Supplier<String> writer, Order order) {
         Stored<Owner> present = Stored.owner(requests, shard);
+        if (present == null && order.needsItsData() && (order.knownTerm() > 0 || hasObjects(shard))) {
+            // Another node may have been its first owner since that read.
+            present = Stored.owner(requests, shard);
+            if (present == null)
+                throw new CorruptDataException(Keys.owner(shard) + " is missing, though the shard has had a primary");
+        }
         while (true) {
             order.check(present == null ? 0 : present.value().term());
             if (present != null && present.value().isTombstone())
@@ -103,6 +118,17 @@ public final class Takeover {
         Owner tombstone =
                 new Owner(own.value().term() + 1, Owner.TOMBSTONE, own.value().base());
         requests.write(Keys.owner(shard), tombstone.encode(), own.unchanged());
+    }
+
+    /** A controller that has just started knows no terms. A store that lists nothing must not keep new shards from starting. */
+    private boolean hasObjects(ShardId shard) {
+        try {
+            return !requests.givingUp((_, failures) -> failures >= LISTING_TRIES)
+                    .list(Keys.shard(shard))
+                    .isEmpty();
+        } catch (BlobException _) {
+            return false;
+        }
     }
 
     private record Ending(Owner.Base base, SealedLog log) {

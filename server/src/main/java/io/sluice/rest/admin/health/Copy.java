@@ -43,6 +43,11 @@ public record Copy(
         return status != null && !status.serving() && status.proofAgeMillis() != NodeStatus.CopyStatus.NO_PROOF;
     }
 
+    /** Why it keeps failing to load, or null. */
+    public @Nullable String failure() {
+        return status == null ? null : status.failure();
+    }
+
     public long sizeBytes() {
         return status == null ? 0 : status.sizeBytes();
     }

@@ -2,6 +2,7 @@ package io.sluice.rest.admin.health;
 
 import io.sluice.cluster.NodeStatus;
 import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
 import io.sluice.rest.IndexExpression;
 import java.time.Duration;
 import java.util.List;
@@ -12,8 +13,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request's wait for work that may take hours, such as a merge. No time limit fits that, so the wait ends when the store
- * has held the work up for as long as a write would wait. One thread at a time shows it the cluster's health.
+ * A request's wait for work that may take hours, such as a merge. No time limit fits that, so the wait ends when the store,
+ * a disk or a damaged object has held the work up for as long as a write would wait. One thread at a time shows it the cluster's health.
  */
 public final class LongWait implements Predicate<ClusterHealth> {
     public static final Duration LONGEST = Duration.ofDays(1);
@@ -23,6 +24,7 @@ public final class LongWait implements Predicate<ClusterHealth> {
     /** A shard may pass to another node, which takes a while to meet the same trouble. */
     private static final long LULL_MILLIS = 10_000;
 
+    private final boolean needsReplicas;
     private @Nullable String cause;
     private long sinceMillis;
     private long seenMillis;
@@ -34,8 +36,18 @@ public final class LongWait implements Predicate<ClusterHealth> {
      */
     public static <T> CompletableFuture<T> unlessHeldUp(
             HealthWatch health, IndexExpression indices, String what, CompletableFuture<T> work) {
+        return unlessHeldUp(health, indices, what, work, new LongWait(false));
+    }
+
+    /** The same for work that a replica must load too, so that it is also held up if none can. */
+    public static <T> CompletableFuture<T> unlessReplicasAreHeldUp(
+            HealthWatch health, IndexExpression indices, String what, CompletableFuture<T> work) {
+        return unlessHeldUp(health, indices, what, work, new LongWait(true));
+    }
+
+    private static <T> CompletableFuture<T> unlessHeldUp(
+            HealthWatch health, IndexExpression indices, String what, CompletableFuture<T> work, LongWait wait) {
         CompletableFuture<T> result = work.copy();
-        LongWait wait = new LongWait();
         CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> {
             CompletableFuture<ClusterHealth> watch =
                     result.isDone() ? new CompletableFuture<>() : health.await(indices, wait, LONGEST);
@@ -51,7 +63,9 @@ public final class LongWait implements Predicate<ClusterHealth> {
         return result;
     }
 
-    private LongWait() {}
+    private LongWait(boolean needsReplicas) {
+        this.needsReplicas = needsReplicas;
+    }
 
     @Override
     public boolean test(ClusterHealth health) {
@@ -71,9 +85,11 @@ public final class LongWait implements Predicate<ClusterHealth> {
     }
 
     /** A replica that cannot fetch is left behind or replaced, so it holds nothing up unless the others cannot either. */
-    private static @Nullable String causeIn(ClusterHealth health) {
+    private @Nullable String causeIn(ClusterHealth health) {
         return health.shards()
                 .map(shard -> {
+                    String damage = damageOf(shard.primary(), health);
+                    if (damage != null) return damage;
                     List<@Nullable String> causes = shard.copies().stream()
                             .filter(copy -> !copy.primary() && copy.node() != null)
                             .<@Nullable String>map(copy -> causeOn(copy, health))
@@ -87,7 +103,21 @@ public final class LongWait implements Predicate<ClusterHealth> {
                 .orElse(null);
     }
 
-    private static @Nullable String causeOn(Copy copy, ClusterHealth health) {
+    /** The controller passes such a shard from node to node, so the node that met the damage may no longer have it. */
+    private static @Nullable String damageOf(Copy primary, ClusterHealth health) {
+        if (primary.active()) return null;
+        ShardId shard = primary.index().shard(primary.shard());
+        return health.nodes().values().stream()
+                .flatMap(node -> node.problems().stream())
+                .filter(problem -> problem.withoutPrimary().contains(shard))
+                .map(NodeStatus.Problem::reason)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable String causeOn(Copy copy, ClusterHealth health) {
+        if ((copy.primary() || needsReplicas) && copy.failure() != null)
+            return "on " + copy.node() + ", " + copy.failure();
         NodeStatus node = copy.node() == null ? null : health.nodes().get(copy.node());
         if (node == null) return null;
         return node.problems().stream()

@@ -35,6 +35,9 @@ public record AliasChanges(List<Action> actions) {
 
     record RemoveIndex(IndexExpression indices) implements Action {}
 
+    /** Aliases that an index already has. Their filters were checked when they were set, by the mapping of that time. */
+    record Keep(IndexExpression indices, List<String> aliases) implements Action {}
+
     static AliasChanges parse(ObjectNode body, WildcardDeletes wildcards) {
         JsonNode actions = Bodies.object(body, "aliases", "actions").path("actions");
         if (!actions.isArray() || actions.isEmpty()) throw SluiceException.illegalArgument("No action specified");
@@ -53,6 +56,12 @@ public record AliasChanges(List<Action> actions) {
                         List.of(alias.getKey()),
                         options(Bodies.object(alias.getValue(), "alias", OPTION_FIELDS.toArray(String[]::new)))))
                 .toList());
+    }
+
+    static AliasChanges forRestored(IndexMetadata index) {
+        return new AliasChanges(List.of(new Keep(
+                IndexExpression.of(List.of(index.name())),
+                index.aliases().propertyStream().map(Map.Entry::getKey).toList())));
     }
 
     private static Action parseAction(JsonNode wrapper) {
@@ -128,6 +137,9 @@ public record AliasChanges(List<Action> actions) {
                 case Add add -> applyAdd(draft, add);
                 case Remove remove -> applyRemove(draft, remove);
                 case RemoveIndex _ -> {}
+                case Keep keep -> {
+                    for (String alias : keep.aliases()) Names.checkAlias(catalog, alias);
+                }
             }
         }
         catalog = draft.finish();
@@ -157,7 +169,7 @@ public record AliasChanges(List<Action> actions) {
                     draft.indices(remove.indices()).stream()
                             .filter(index -> remove.indices().parts().contains(index.name())
                                     || !draft.matching(index, remove.patterns()).isEmpty());
-                case RemoveIndex _ -> Stream.empty();
+                case RemoveIndex _, Keep _ -> Stream.empty();
             };
             indices.forEach(index -> narrowed.put(index.name(), index));
         }

@@ -52,7 +52,8 @@ public record ForceMergeEndpoint(IndexResolver resolver, WriteRouter router, Hea
             if (!wait && !merged.isDone()) return CompletableFuture.completedFuture(leaveRunning(merged));
             IndexExpression names = IndexExpression.lenient(
                     indices.stream().map(IndexMetadata::name).toList());
-            return LongWait.unlessHeldUp(health, names, "the merge", merged).thenApply(ForceMergeEndpoint::done);
+            return LongWait.unlessReplicasAreHeldUp(health, names, "the merge", merged)
+                    .thenApply(ForceMergeEndpoint::done);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -67,7 +68,14 @@ final class RestoreRequest {
 
     private IndexMetadata restored(IndexMetadata source, long nowMillis) {
         ObjectNode aliases = Json.object();
-        if (withAliases) source.aliases().forEachEntry((name, options) -> aliases.set(aliasNames.apply(name), options));
+        if (withAliases)
+            source.aliases().forEachEntry((name, options) -> {
+                String renamed = aliasNames.apply(name);
+                JsonNode other = aliases.replace(renamed, options);
+                if (other != null && !other.equals(options))
+                    throw SluiceException.illegalArgument("[rename_alias_pattern] gives the name [" + renamed + "] to ["
+                            + name + "] and to another alias of [" + source.name() + "] with other options");
+            });
         IndexMetadata index = source.copy(indexNames.apply(source.name()), Uuids.next(RANDOM), nowMillis)
                 .withAliases(aliases);
         if (index.closed()) index = index.withClosed(false);

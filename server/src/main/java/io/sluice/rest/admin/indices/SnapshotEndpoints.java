@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Holds;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -23,9 +24,11 @@ import io.sluice.source.Wildcards;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** The {@code _snapshot} API, with the one repository that there is: the cluster's own bucket. */
 public record SnapshotEndpoints(
@@ -151,7 +154,7 @@ public record SnapshotEndpoints(
                         indices -> waits ? awaitCopies(name, indices) : CompletableFuture.completedFuture(accepted()));
     }
 
-    private CompletableFuture<List<String>> restore(SnapshotEntry entry, RestoreRequest restore) {
+    private CompletableFuture<List<IndexMetadata>> restore(SnapshotEntry entry, RestoreRequest restore) {
         return snapshots.read(entry).thenCompose(content -> {
             List<Snapshots.Restored> indices = restore.choose(content, System.currentTimeMillis());
             UnaryOperator<Catalog> add = catalog -> {
@@ -165,30 +168,49 @@ public record SnapshotEndpoints(
                                 "cannot restore the index [" + name
                                         + "], since one of that name exists. Delete it, or give rename_pattern and rename_replacement.");
                     }
-                    next = lifecycle.add(
-                            next,
-                            restored.index(),
-                            AliasChanges.forNewIndex(name, restored.index().aliases()));
+                    next = lifecycle.add(next, restored.index(), AliasChanges.forRestored(restored.index()));
                 }
                 return next;
             };
             return snapshots
                     .restore(entry, indices, add)
-                    .thenApply(_ -> indices.stream()
-                            .map(restored -> restored.index().name())
-                            .toList());
+                    .thenApply(
+                            _ -> indices.stream().map(Snapshots.Restored::index).toList());
         });
     }
 
-    /** As for a new index, it also waits for every replica that has a node, so that the first search finds them. */
-    private CompletableFuture<RestResponse> awaitCopies(String snapshot, List<String> indices) {
-        Predicate<ClusterHealth> done =
-                now -> now.activePrimaries() == now.shards().count() && now.count(Copy.State.INITIALIZING) == 0;
+    /** As for a new index, it also waits for every replica that has a node and can load, so that the first search finds them. */
+    private CompletableFuture<RestResponse> awaitCopies(String snapshot, List<IndexMetadata> added) {
+        List<String> indices = added.stream().map(IndexMetadata::name).toList();
+        Set<String> uuids = added.stream().map(IndexMetadata::uuid).collect(Collectors.toSet());
+        Predicate<ClusterHealth> allExist = now -> now.byIndex().stream()
+                        .filter(one -> uuids.contains(one.index().uuid()))
+                        .count()
+                == uuids.size();
+        Predicate<ClusterHealth> serving =
+                now -> now.activePrimaries() == now.shards().count();
+        Predicate<ClusterHealth> done = allExist.negate()
+                .or(serving.and(now -> now.copies()
+                        .noneMatch(copy -> copy.state() == Copy.State.INITIALIZING && copy.failure() == null)));
         IndexExpression restored = IndexExpression.lenient(indices);
         CompletableFuture<ClusterHealth> loaded = health.await(restored, done, LongWait.LONGEST);
         return LongWait.unlessHeldUp(health, restored, "the restore", loaded)
                 .whenComplete((_, _) -> loaded.cancel(false))
                 .thenApply(last -> {
+                    if (!allExist.test(last))
+                        throw new SluiceException(
+                                503,
+                                "snapshot_restore_exception",
+                                "one of " + indices + " was deleted while it was being restored");
+                    if (!serving.test(last))
+                        throw new SluiceException(
+                                503,
+                                "snapshot_restore_exception",
+                                "this node has stopped waiting for the restore, which goes on: "
+                                        + last.activePrimaries() + " of "
+                                        + last.shards().count()
+                                        + " shards serve. Do not send it again, but wait for the health of " + indices
+                                        + ".");
                     ObjectNode answer = Json.object();
                     ObjectNode info = answer.putObject("snapshot").put("snapshot", snapshot);
                     indices.forEach(info.putArray("indices")::add);

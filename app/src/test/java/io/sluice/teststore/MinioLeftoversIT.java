@@ -1,0 +1,51 @@
+package io.sluice.teststore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.s3.S3BlobStore;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
+
+/** What plain listings do not show is removed too. */
+final class MinioLeftoversIT {
+    @RegisterExtension
+    static final Minio MINIO = new Minio(1);
+
+    @Test
+    void aDeleteLeavesNoMarkerWhereVersioningIsSuspended() {
+        String bucket = MINIO.settings().bucket();
+        try (S3Client admin = MINIO.admin();
+                S3BlobStore store = new S3BlobStore(MINIO.settings())) {
+            for (var status : List.of(BucketVersioningStatus.ENABLED, BucketVersioningStatus.SUSPENDED))
+                admin.putBucketVersioning(request ->
+                        request.bucket(bucket).versioningConfiguration(versioning -> versioning.status(status)));
+            store.put("slot", BlobStore.Body.of(new byte[1]), BlobStore.Condition.ABSENT)
+                    .join();
+            store.delete(List.of("slot", "absent")).join();
+            var left = admin.listObjectVersions(request -> request.bucket(bucket));
+            assertThat(left.deleteMarkers()).isEmpty();
+            assertThat(left.versions()).isEmpty();
+        }
+    }
+
+    @Test
+    void anUploadIsFoundByItsKeyAfterARestart() throws Exception {
+        BlobStore.Upload upload;
+        try (S3BlobStore store = new S3BlobStore(MINIO.settings())) {
+            upload = new BlobStore.Upload(
+                    "shards/u.0/segments/1-2",
+                    store.startUpload("shards/u.0/segments/1-2").join());
+        }
+        MINIO.restart();
+        try (S3BlobStore store = new S3BlobStore(MINIO.settings())) {
+            List<BlobStore.Upload> found = store.listUploadsOf(upload.key()).join();
+            assertThat(found).hasSize(1);
+            store.abortUpload(found.getFirst()).join();
+            assertThat(store.listUploadsOf(upload.key()).join()).isEmpty();
+        }
+    }
+}

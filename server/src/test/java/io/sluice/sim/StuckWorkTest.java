@@ -1,0 +1,192 @@
+package io.sluice.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.cluster.Layout;
+import io.sluice.format.Extent;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.Manifest;
+import io.sluice.format.Owner;
+import io.sluice.id.ShardId;
+import io.sluice.replication.cleanup.Janitor;
+import io.sluice.shard.Freshness;
+import io.sluice.shard.IndexFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A read, a merge, a copy or a step of cleanup that is stuck holds up only itself, and only for as long as its cause lasts. */
+final class StuckWorkTest {
+    private static final ShardId ITEMS = new ShardId("items", 0);
+    private static final ShardId OTHER = new ShardId("other", 0);
+    private static final long GRACE_MILLIS = 2_000;
+
+    private final World world = new World(1);
+    private final SimBucket bucket = new SimBucket();
+    private final SimNetwork network = new SimNetwork(world);
+    private final List<SimNode> nodes = new ArrayList<>();
+    private final Promises promises = new Promises(world, bucket, nodes, List.of(ITEMS, OTHER));
+    private final Clients clients = new Clients(world, nodes, promises, 0);
+    private final SortedMap<ShardId, Layout.Assignment> assignments = new TreeMap<>();
+    private final SimNode primary = start("primary");
+    private final SimNode replica = start("replica");
+    private final SimNode spare = start("spare");
+    private long layouts;
+
+    @BeforeEach
+    void writeOnce() {
+        bucket.addEmptyCatalog();
+        bucket.observe(promises);
+        assign(ITEMS, primary, 0, replica);
+        assign(OTHER, primary, 0, replica);
+        world.runFor(3_000);
+        write();
+    }
+
+    @Test
+    void anOwnerRecordThatCannotBeReadStopsNoOtherShardsSearches() {
+        nodes.forEach(node -> node.storeFaults().refused = Keys.owner(OTHER)::equals);
+        assign(OTHER, spare, 1, replica);
+        world.runFor(30_000);
+        assertThat(serves(replica, OTHER)).isFalse();
+        assertThat(serves(replica, ITEMS)).isTrue();
+    }
+
+    @Test
+    void aMergeWaitsForAReplicaThatLostTheStoreBeforeItEnded() throws IOException {
+        replica.storeFaults().cutOffUntil = world.now() + 30_000;
+        world.runFor(15_000);
+        CompletableFuture<?> merge = merge(List.of());
+        assertThat(world.runUntil(merge::isDone, 14_000)).isFalse();
+        assertThat(world.runUntil(merge::isDone, 30_000)).isTrue();
+    }
+
+    @Test
+    void aLoadingCopyFetchesAMergeThatSharesAFileWithItsCheckpoint() throws IOException {
+        replica.storeFaults().cutOffUntil = Long.MAX_VALUE;
+        CompletableFuture<?> merge = merge(List.of(manifest().files().getFirst().file()));
+        world.runFor(3_000);
+        // The merge's object is slow to come, so the checkpoint's download overtakes it.
+        String slow = entry().merges().getFirst().getFirst().key();
+        spare.storeFaults().refused = slow::equals;
+        assign(ITEMS, primary, 0, replica, spare);
+        world.runFor(5_000);
+        spare.storeFaults().refused = _ -> false;
+        assign(ITEMS, primary, 0, spare);
+        assertThat(world.runUntil(merge::isDone, 30_000)).isTrue();
+    }
+
+    @Test
+    void aCopyLetsGoOfAStaleViewThatFillsItsDisk() {
+        storage(replica).fillWithServedFiles();
+        write();
+        world.runFor(30_000);
+        assertThat(serves(replica, ITEMS)).isTrue();
+    }
+
+    @Test
+    void aKeyThatCannotBeDeletedOrReadKeepsNoOtherShardsGarbage() {
+        List<String> garbage = new ArrayList<>();
+        for (String index : List.of("a-unreadable", "b-damaged", "c-undeletable", "d")) {
+            ShardId shard = new ShardId(index, 0);
+            bucket.objects().put(Keys.owner(shard), blob(new Owner(2, Owner.TOMBSTONE, Owner.Base.EMPTY).encode()));
+            garbage.add(Keys.segment(shard, 1, 0));
+            bucket.objects().put(garbage.getLast(), blob(new byte[1]));
+        }
+        String damaged = Keys.owner(new ShardId("b-damaged", 0));
+        bucket.objects().put(damaged, blob(new byte[9]));
+        spare.storeFaults().refused = key -> key.contains("a-unreadable") || key.equals(garbage.get(2));
+        spare.fibers().start(() -> {
+            Janitor janitor = new Janitor(spare.run().context);
+            while (true) {
+                janitor.sweep(shard -> assignments.containsKey(shard));
+                spare.fibers().sleep(GRACE_MILLIS);
+            }
+        });
+        world.runFor(30_000);
+        assertThat(garbage).filteredOn(key -> bucket.objects().containsKey(key)).isEqualTo(garbage.subList(0, 3));
+        var health = spare.run().context.bucket().health();
+        assertThat(health.damage()).singleElement().asString().contains(damaged);
+        assertThat(health.lastingTroubles().toString()).contains(garbage.get(2));
+
+        spare.storeFaults().refused = _ -> false;
+        world.runFor(30_000);
+        assertThat(garbage).filteredOn(key -> bucket.objects().containsKey(key)).containsExactly(garbage.get(1));
+        assertThat(health.lastingTroubles()).isEmpty();
+    }
+
+    @Test
+    void anUploadThatTheStoreListsOnlyByItsKeyIsAborted() throws IOException {
+        nodes.forEach(node -> node.storeFaults().forgetsUploads = true);
+        var _ = merge(List.of());
+        assertThat(world.runUntil(() -> !bucket.uploads().isEmpty(), 5_000)).isTrue();
+        primary.fibers().kill();
+        assignments.remove(OTHER);
+        assign(ITEMS, replica, 1);
+        world.runFor(90_000);
+        assertThat(bucket.uploads()).isEmpty();
+    }
+
+    private static BlobStore.Blob blob(byte[] bytes) {
+        return new BlobStore.Blob(bytes, "planted");
+    }
+
+    private CompletableFuture<?> merge(List<IndexFile> shared) throws IOException {
+        List<IndexFile> files = new ArrayList<>(List.of(storage(primary).write("merged", new byte[4_000])));
+        files.addAll(shared);
+        return primary.run().primaries.get(ITEMS).link().admitMerge(files);
+    }
+
+    private Head.Entry entry() {
+        return Head.decode(bucket.get(Keys.head(
+                                Owner.decode(bucket.get(Keys.owner(ITEMS)).bytes())
+                                        .writer()))
+                        .bytes())
+                .entry(ITEMS);
+    }
+
+    private Manifest manifest() {
+        Extent place = entry().checkpoint().manifest();
+        return Manifest.decode(
+                Arrays.copyOfRange(bucket.get(place.key()).bytes(), (int) place.offset(), (int) place.end()));
+    }
+
+    private static ModelStorage storage(SimNode node) {
+        return (ModelStorage) node.run().replication.copy(ITEMS).storage();
+    }
+
+    private static boolean serves(SimNode node, ShardId shard) {
+        Freshness freshness = node.run().replication.copy(shard).freshness();
+        return freshness != null && freshness.ageMillis() <= Freshness.LIMIT_MILLIS;
+    }
+
+    private void write() {
+        CompletableFuture<Void> write =
+                clients.write(ITEMS, primary.run().primaries.get(ITEMS));
+        world.runFor(3_000);
+        assertThat(write).isCompleted();
+    }
+
+    private SimNode start(String name) {
+        var settings = new SimNode.Settings(1_000, GRACE_MILLIS, 60, 1_000, 1 << 20);
+        nodes.add(new SimNode(world, name, settings, bucket, network, promises, _ -> false));
+        return nodes.getLast();
+    }
+
+    private void assign(ShardId shard, SimNode holder, long replacesTerm, SimNode... replicas) {
+        List<String> names = Arrays.stream(replicas).map(SimNode::name).toList();
+        assignments.put(shard, new Layout.Assignment(holder.name(), replacesTerm, replacesTerm > 0, names, List.of()));
+        SortedMap<String, Layout.Member> members = new TreeMap<>();
+        nodes.forEach(node -> members.put(node.name(), new Layout.Member(node.name(), "", "", "", true, false)));
+        Layout layout = new Layout(1, ++layouts, "", members, new TreeMap<>(assignments));
+        nodes.forEach(node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));
+    }
+}
