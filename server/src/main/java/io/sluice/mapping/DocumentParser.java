@@ -41,6 +41,10 @@ public final class DocumentParser {
     private static final int BYTES_FOR_A_FIELD = 72;
 
     private static final int BYTES_FOR_A_NODE = 80;
+    /** Values that make no field, as under {@code ignore_above}, are not limited by {@link #MAX_VALUES}. */
+    private static final int STEPS_FOR_A_VALUE = 2;
+
+    private static final int STEPS_FOR_A_FAILURE = 100;
     private static final int PREVIEW_LENGTH = 100;
 
     private static final ObjectReader PART =
@@ -206,6 +210,7 @@ public final class DocumentParser {
         if (copying || field.copyTo().isEmpty()) return;
         copying = true;
         for (String target : field.copyTo()) {
+            meter.addSteps(STEPS_FOR_A_VALUE);
             try {
                 property(schema.root(), target);
             } catch (SluiceException e) {
@@ -216,6 +221,7 @@ public final class DocumentParser {
     }
 
     private void index(MappedField field, JsonToken token, String text) throws IOException {
+        meter.addSteps(STEPS_FOR_A_VALUE);
         try {
             if (fields.size() >= MAX_VALUES)
                 throw SluiceException.mapping("a document may index at most " + MAX_VALUES + " values");
@@ -223,6 +229,7 @@ public final class DocumentParser {
             field.index(token, text, fields);
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
+            meter.addSteps(STEPS_FOR_A_FAILURE + text.length());
             if (!field.ignoresMalformed()) refuse(malformed(field, text, String.valueOf(e.getMessage())));
         } catch (SluiceException e) {
             refuse(e);

@@ -19,6 +19,8 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
     public static final SourceFilter NONE = new SourceFilter(false, List.of(), List.of());
     private static final int MAX_PATTERNS = 1024;
+    /** An array that a pattern looks into is taken apart, and put together again. */
+    private static final int BYTES_FOR_AN_ELEMENT = 32;
 
     public SourceFilter {
         if (includes.size() + excludes.size() > MAX_PATTERNS) {
@@ -55,7 +57,11 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
 
     /** The memory that {@link #apply} takes for a moment. */
     public long workingBytes(byte[] source) {
-        return !enabled || equals(ALL) ? 0 : JsonSize.of(source).treeBytes(0);
+        if (!enabled || equals(ALL)) return 0;
+        JsonSize size = JsonSize.of(source);
+        boolean looksInside = Stream.concat(includes.stream(), excludes.stream())
+                .anyMatch(pattern -> pattern.contains(".") || pattern.contains("*"));
+        return size.treeBytes(0) + (looksInside ? BYTES_FOR_AN_ELEMENT * size.values() : 0);
     }
 
     /** Filters a stored source. The caller checks {@link #enabled} first. */

@@ -3,13 +3,26 @@ package io.sluice.mapping;
 import static io.sluice.compare.Dice.json;
 import static io.sluice.mapping.SchemaTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import io.sluice.json.Json;
+import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.query.QueryCompiler;
+import io.sluice.search.highlight.Highlighter;
+import io.sluice.search.request.Highlight;
 import io.sluice.write.Operations;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -64,6 +77,41 @@ class RunawayAnalysisTest {
         String rule = IntStream.range(0, 3_500).mapToObj(n -> "w" + n).collect(Collectors.joining(","));
         assertRefused(
                 () -> analyze("{'type': 'synonym', 'synonyms': ['" + rule + "']}", "x"), "illegal_argument", "64 MB");
+    }
+
+    @Test
+    void valuesThatMakeNoFieldAreCounted() {
+        Schema schema =
+                Schema.of(Json.object(), json("{'properties': {'n': {'type': 'long', 'ignore_malformed': true}}}"));
+        Meter meter = Meter.forNewDocument(new Meter.Shared(0), _ -> {});
+        meter.run(() -> DocumentParser.parse(schema, "1", Operations.json("{'n': [" + times(1_000, "'x'") + "]}")));
+        assertThat(meter.steps()).isGreaterThan(100_000);
+    }
+
+    @Test
+    void aThreadKeepsNoBufferOfALongText() throws IOException {
+        Schema schema =
+                Schema.of(Json.object(), json("{'properties': {'t': {'type': 'text', 'analyzer': 'keyword'}}}"));
+        byte[] source = Operations.json("{'t': '" + "a".repeat(2_000_000) + "'}");
+        assertRefused(() -> DocumentParser.parse(schema, "1", source), "illegal_argument", "immense term");
+        try (TokenStream next = Analyzers.KEYWORD.tokenStream("t", "a")) {
+            assertThat(next.getAttribute(CharTermAttribute.class).buffer().length)
+                    .isLessThan(2_000_000);
+        }
+    }
+
+    @Test
+    void aHighlightStopsBeforeItHasMillionsOfMatches() throws IOException {
+        Schema schema = schema(times(4, "'keyword_repeat'"));
+        Highlight options = new Highlight("t", null, "<em>", "</em>", 100, 5, 0, false, false, true, List.of());
+        Highlighter highlighter = new Highlighter(List.of(options), schema, _ -> new TermQuery(new Term("t", "a")));
+        byte[] matching = Operations.json("{'t': '" + "a ".repeat(400_000) + "'}");
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        assertThatThrownBy(() -> highlighter.highlight(matching, () -> {})).hasMessageContaining("too many matches");
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(400 << 20);
+        assertThat(highlighter.highlight(Operations.json("{'t': '" + "b ".repeat(40_000) + "a'}"), () -> {}))
+                .hasSize(1);
     }
 
     private static String times(int count, String filter) {

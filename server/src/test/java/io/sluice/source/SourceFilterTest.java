@@ -80,4 +80,13 @@ class SourceFilterTest {
         assertThat(Json.parse(new SourceFilter(true, List.of(), List.of("z")).apply(source)))
                 .isEqualTo(expected);
     }
+
+    @Test
+    void theElementsOfAnArrayThatItLooksIntoAreCounted() {
+        byte[] source = ("{\"a\":[" + "0,".repeat(100_000) + "0]}").getBytes(StandardCharsets.UTF_8);
+        assertThat(new SourceFilter(true, List.of("a.b"), List.of()).workingBytes(source))
+                .isGreaterThan(3_000_000);
+        assertThat(new SourceFilter(true, List.of("a"), List.of()).workingBytes(source))
+                .isLessThan(500_000);
+    }
 }

@@ -163,7 +163,8 @@ public final class Meter {
         if (use == Use.QUERY) addBytes(BYTES_FOR_A_KEPT_TOKEN + 2L * length);
     }
 
-    void addSteps(int more) {
+    /** Throws a 400 once there are too many. */
+    public void addSteps(int more) {
         steps += more;
         long allowed = switch (use) {
             case TEXT, QUERY -> Math.min(READ_STEPS, characters * READ_STEPS_PER_CHARACTER);

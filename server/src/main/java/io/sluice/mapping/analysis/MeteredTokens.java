@@ -18,7 +18,8 @@ final class MeteredTokens {
 
     private static final int BYTES_FOR_A_REMEMBERED_TOKEN = 80;
 
-    private Meter meter = Meter.forTexts();
+    private final Meter idle = Meter.forTexts();
+    private Meter meter = idle;
     private int longestWord;
 
     private MeteredTokens() {}
@@ -82,6 +83,13 @@ final class MeteredTokens {
             if (keptByPosition) countAtPosition(length);
             if (isResult) meter.addResult(length);
             return true;
+        }
+
+        /** A thread keeps its streams, and must not keep a document with them, through its meter. */
+        @Override
+        public void close() throws IOException {
+            super.close();
+            meter = idle;
         }
 
         private void countAtPosition(int length) {

@@ -17,6 +17,9 @@ import org.apache.lucene.document.FieldType;
  * cleared.
  */
 final class IndexingAnalyzer extends AnalyzerWrapper {
+    /** A thread keeps an analyzer's buffers at the largest size that they had, so a longer text gets its own. */
+    private static final int MAX_REUSING_LENGTH = 64 << 10;
+
     private final Analyzer analyzer;
     private final int positionGap;
 
@@ -39,9 +42,21 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
         return new Field(name, text, type) {
             @Override
             public TokenStream tokenStream(Analyzer ofWriter, TokenStream reuse) {
-                return IndexingAnalyzer.this.tokenStream(name, text);
+                return tokensOf(IndexingAnalyzer.this, name, text);
             }
         };
+    }
+
+    static TokenStream tokensOf(Analyzer analyzer, String field, String text) {
+        if (text.length() <= MAX_REUSING_LENGTH) return analyzer.tokenStream(field, text);
+        try (Analyzer once = new AnalyzerWrapper(GLOBAL_REUSE_STRATEGY) {
+            @Override
+            protected Analyzer getWrappedAnalyzer(String name) {
+                return analyzer;
+            }
+        }) {
+            return once.tokenStream(field, text);
+        }
     }
 
     @Override

@@ -130,7 +130,7 @@ public final class MappedText extends MappedTerms {
     }
 
     private void measure(String text, Meter meter) {
-        try (TokenStream tokens = analyzer.tokenStream(name(), text)) {
+        try (TokenStream tokens = IndexingAnalyzer.tokensOf(analyzer, name(), text)) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             tokens.reset();
             while (tokens.incrementToken()) {

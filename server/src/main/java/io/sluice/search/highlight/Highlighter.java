@@ -87,8 +87,7 @@ public final class Highlighter {
                     + target.options().postTag().length();
             for (Passage value : matches) markedLength += value.getLength() + (long) perMatch * value.getNumMatches();
             if (markedLength > MAX_MARKED_LENGTH)
-                throw SluiceException.illegalArgument("a hit has too many matches to highlight, in ["
-                        + target.field().name() + "]");
+                throw CandidateLimit.tooManyMatches(target.field().name());
             boolean html = target.field() instanceof MappedText words && Trait.STRIPS_HTML.isOf(words.analyzer());
             boolean whole =
                     target.field().type().equals("keyword") || target.options().fragments() == 0;
@@ -106,7 +105,8 @@ public final class Highlighter {
 
     private Passage[] matches(Target target, String text) throws IOException {
         Highlight options = target.options();
-        try (Analyzer analyzer = schema.offsetAnalyzer()) {
+        try (Analyzer ofFields = schema.offsetAnalyzer();
+                Analyzer analyzer = new CandidateLimit(ofFields, target.wanted())) {
             UnifiedHighlighter.Builder builder = UnifiedHighlighter.builderWithoutSearcher(analyzer)
                     .withBreakIterator(WholeBreakIterator::new)
                     .withFormatter(UNFORMATTED)
