@@ -6,8 +6,8 @@
 
 **Cause.** The JDK's `GZIPInputStream` takes anything after a member that is not a sound header for the end.
 
-**Fix.** `load` and request bodies both use Commons Compress's reader (`Gzip`), which refuses what follows a member unless it is another.
+**Fix.** `load` and request bodies both use Commons Compress's reader (`Gzip`), which refuses what follows a member unless it is another. That also refused padding, which the last release took, so zeros and line ends after a member are now skipped.
 
-**Cost.** A new dependency. Padding after the last member is refused too.
+**Cost.** A new dependency.
 
 **Test.** `RestServerTest.everyMemberOfAGzippedBodyMustBeWhole` and `LoadIT.aDamagedLaterMemberOfAGzipFileIsAnError`.

@@ -323,6 +323,16 @@ class LoadIT {
     }
 
     @Test
+    void aLoadIsRunAgainThroughAnAliasOfTwoIndices() throws IOException {
+        create("rolled-1", "{\"aliases\": {\"rolled\": {}}}");
+        create("rolled-2", "{\"aliases\": {\"rolled\": {\"is_write_index\": true}}}");
+        byte[] lines = (line(1, "ann", 1) + line(2, "ann", 2)).getBytes(StandardCharsets.UTF_8);
+        for (int run = 0; run < 2; run++)
+            load("rolled", lines, "--id-field=id", "--version-field=v", "--patience=10s").succeeded();
+        assertLines("rolled", Map.of("1", 2));
+    }
+
+    @Test
     void aSkippedLineRevivesNothing() throws IOException {
         create("revived", FOUR_SHARDS);
         CLUSTER.call("DELETE", "/revived/_doc/1?routing=ann&version=5&version_type=external", "");

@@ -50,6 +50,7 @@ public final class Liveness {
     }
 
     private void probe(Endpoint node, boolean isFirst) {
+        if (stopped) return;
         client.sendOnce(node, PROBE).onSuccess(reply -> {
             node.up = reply.ok();
             if (reply.ok() || reply.status() == 401 || (isFirst && yetToFail.decrementAndGet() == 0))

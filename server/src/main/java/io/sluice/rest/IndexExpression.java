@@ -94,7 +94,7 @@ public record IndexExpression(
     }
 
     /** With the values of {@code expand_wildcards}, if there are any. */
-    public IndexExpression expanding(List<String> states) {
+    private IndexExpression expanding(List<String> states) {
         return new IndexExpression(
                 parts,
                 ignoreUnavailable,

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.client.Request;
 import io.sluice.json.Json;
-import io.sluice.tool.Connection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +16,9 @@ record Documents(BulkSender sender) {
     /** Sources can be large, and an answer has a limit. */
     private static final int SOURCES_PER_REQUEST = 50;
 
-    /** Where to look for a line's id. A null index is the one that the load names. */
+    /** Where to look for a line's id. */
     record Place(
-            Item item, @Nullable String index, @Nullable String routing) {}
+            Item item, String index, @Nullable String routing) {}
 
     /** For each place, the document in its shard, which may have another routing key. */
     List<Optional<JsonNode>> at(List<Place> places, boolean withSource) throws IOException, InterruptedException {
@@ -43,10 +42,10 @@ record Documents(BulkSender sender) {
             ObjectNode doc = body.withArrayProperty("docs")
                     .addObject()
                     .put("_id", place.item().id());
-            if (place.index() != null) doc.put("_index", place.index());
+            doc.put("_index", place.index());
             if (place.routing() != null) doc.put("routing", place.routing());
         }
-        String path = "/" + Connection.segment(sender.index()) + "/_mget?_source=" + withSource;
+        String path = "/_mget?_source=" + withSource;
         return sender.read(places.getFirst().item().line(), Request.of("POST", path, body.toString()))
                 .path("docs");
     }

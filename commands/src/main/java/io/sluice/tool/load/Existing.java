@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Finds the documents that an index had before the load. A write looks only in the shard of its own routing key, so it would
  * leave a document with its id under another key. Any thread may call it.
  *
- * @param index null if no such document can exist
- * @param searched where to look for them. An alias with a routing key owns only the documents that it shows.
+ * @param index the one that takes the writes
+ * @param searched where to look for them, or null if none can exist. An alias with a routing key owns only the documents that it shows.
  * @param routed whether any of them has a routing key
  * @param aliasKey the routing key that an alias gives to every line
  */
 record Existing(
-        @Nullable String index,
-        String searched,
+        String index,
+        @Nullable String searched,
         boolean routed,
         @Nullable String aliasKey) {
     private static final int IDS_PER_SEARCH = 1_000;
@@ -38,7 +38,7 @@ record Existing(
             JsonNode alias = index.getValue().path("aliases").path(name);
             if (indices.size() > 1 && !alias.path("is_write_index").asBoolean()) continue;
             String aliasKey = alias.path("index_routing").textValue();
-            Existing none = new Existing(null, index.getKey(), false, aliasKey);
+            Existing none = new Existing(index.getKey(), null, false, aliasKey);
             if (index.getValue().at("/settings/index/number_of_shards").asInt() == 1) return none;
             String path = "/" + Connection.segment(index.getKey());
             connection.call("POST", path + "/_refresh");
@@ -50,7 +50,7 @@ record Existing(
                     routed.path("count").asLong() > 0,
                     aliasKey);
         }
-        return new Existing(null, name, false, null);
+        return new Existing(name, null, false, null);
     }
 
     /** With the routing key that it will be stored under. */
@@ -61,7 +61,7 @@ record Existing(
     /** By id. It leaves out the items that can only be where their own write looks. */
     Map<String, List<Stored>> find(List<Item> items, BulkSender sender) throws IOException, InterruptedException {
         Map<String, List<Stored>> found = new HashMap<>();
-        if (index == null) return found;
+        if (searched == null) return found;
         List<Item> wanted = items.stream()
                 .filter(item -> item.idKind() != Item.IdKind.MADE_UP && (routed || item.routing() != null))
                 .toList();

@@ -11,11 +11,11 @@ import java.util.stream.Stream;
 /** What the bodies of a snapshot and of a restore have in common. */
 final class SnapshotBodies {
     private static final List<String> FIELDS =
-            List.of("indices", "ignore_unavailable", "expand_wildcards", "include_global_state", "partial");
+            List.of("indices", "ignore_unavailable", "include_global_state", "partial");
 
-    /** The high-level Java client always writes these. The path names the repository and the snapshot. */
+    /** The high-level Java client always writes these. The path names the repository and the snapshot, and its default for wildcards would leave closed indices out of a backup. */
     private static final List<String> IGNORED =
-            List.of("repository", "snapshot", "allow_no_indices", "ignore_throttled");
+            List.of("repository", "snapshot", "expand_wildcards", "allow_no_indices", "ignore_throttled");
 
     /** And these, whose other values would ask for what does not exist here. */
     private static final Map<String, String> DEFAULTS =
@@ -45,8 +45,7 @@ final class SnapshotBodies {
         List<String> parts = words(body, "indices");
         boolean lenient = flag(body, "ignore_unavailable", false);
         boolean all = parts.isEmpty() || parts.equals(List.of("*")) || parts.equals(List.of("_all"));
-        return new IndexExpression(parts, lenient, lenient || all, true, true)
-                .expanding(words(body, "expand_wildcards"));
+        return new IndexExpression(parts, lenient, lenient || all, true, true);
     }
 
     static boolean flag(ObjectNode body, String field, boolean fallback) {

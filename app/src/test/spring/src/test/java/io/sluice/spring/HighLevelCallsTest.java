@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.opensearch.client.RequestOptions.DEFAULT;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -218,17 +217,18 @@ class HighLevelCallsTest {
                         .getRepository(new GetRepositoriesRequest(), DEFAULT)
                         .repositories())
                 .hasSize(1);
-        var take = new CreateSnapshotRequest("bucket", "calls").indices(INDEX).waitForCompletion(true);
-        assertThat(snapshots.create(take, DEFAULT).getSnapshotInfo().indices()).isEqualTo(List.of(INDEX));
+        create("calls-closed");
+        client.indices().close(new CloseIndexRequest("calls-closed"), DEFAULT);
+        var take = new CreateSnapshotRequest("bucket", "calls").indices(INDEX, "calls-clos*").waitForCompletion(true);
+        assertThat(snapshots.create(take, DEFAULT).getSnapshotInfo().indices()).containsExactlyInAnyOrder(INDEX, "calls-closed");
         assertThat(snapshots.get(new GetSnapshotsRequest("bucket"), DEFAULT).getSnapshots())
                 .hasSize(1);
         var restore = new RestoreSnapshotRequest("bucket", "calls")
                 .renamePattern(INDEX)
-                .renameReplacement("calls-restored")
+                .renameReplacement("restored-calls")
                 .waitForCompletion(true);
-        assertThat(snapshots.restore(restore, DEFAULT).getRestoreInfo().successfulShards())
-                .isOne();
-        assertThat(client.exists(new GetRequest("calls-restored", "1"), DEFAULT))
+        assertThat(snapshots.restore(restore, DEFAULT).getRestoreInfo().successfulShards()).isEqualTo(2);
+        assertThat(client.exists(new GetRequest("restored-calls", "1"), DEFAULT))
                 .isTrue();
         assertThat(snapshots
                         .delete(new DeleteSnapshotRequest("bucket", "calls"), DEFAULT)
