@@ -328,7 +328,8 @@ class LoadIT {
         create("rolled-2", "{\"aliases\": {\"rolled\": {\"is_write_index\": true}}}");
         byte[] lines = (line(1, "ann", 1) + line(2, "ann", 2)).getBytes(StandardCharsets.UTF_8);
         for (int run = 0; run < 2; run++)
-            load("rolled", lines, "--id-field=id", "--version-field=v", "--patience=10s").succeeded();
+            load("rolled", lines, "--id-field=id", "--version-field=v", "--patience=10s")
+                    .succeeded();
         assertLines("rolled", Map.of("1", 2));
     }
 

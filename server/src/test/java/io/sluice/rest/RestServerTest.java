@@ -216,7 +216,9 @@ class RestServerTest {
         byte[] both = Arrays.copyOf(first, first.length + second.length);
         System.arraycopy(second, 0, both, first.length, second.length);
         assertThat(json(send(gzipped(both))).path("body").asText()).isEqualTo("{\"a\":1}");
-        assertThat(send(gzipped(Arrays.copyOf(both, both.length + 512))).statusCode()).as("padded").isEqualTo(200);
+        assertThat(send(gzipped(Arrays.copyOf(both, both.length + 512))).statusCode())
+                .as("padded")
+                .isEqualTo(200);
         for (int length = first.length + 1; length < both.length; length++)
             assertThat(send(gzipped(Arrays.copyOf(both, length))).body()).contains("not valid gzip");
     }

@@ -17,8 +17,7 @@ record Documents(BulkSender sender) {
     private static final int SOURCES_PER_REQUEST = 50;
 
     /** Where to look for a line's id. */
-    record Place(
-            Item item, String index, @Nullable String routing) {}
+    record Place(Item item, String index, @Nullable String routing) {}
 
     /** For each place, the document in its shard, which may have another routing key. */
     List<Optional<JsonNode>> at(List<Place> places, boolean withSource) throws IOException, InterruptedException {

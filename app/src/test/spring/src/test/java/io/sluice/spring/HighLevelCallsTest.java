@@ -219,15 +219,19 @@ class HighLevelCallsTest {
                 .hasSize(1);
         create("calls-closed");
         client.indices().close(new CloseIndexRequest("calls-closed"), DEFAULT);
-        var take = new CreateSnapshotRequest("bucket", "calls").indices(INDEX, "calls-clos*").waitForCompletion(true);
-        assertThat(snapshots.create(take, DEFAULT).getSnapshotInfo().indices()).containsExactlyInAnyOrder(INDEX, "calls-closed");
+        var take = new CreateSnapshotRequest("bucket", "calls")
+                .indices(INDEX, "calls-clos*")
+                .waitForCompletion(true);
+        assertThat(snapshots.create(take, DEFAULT).getSnapshotInfo().indices())
+                .containsExactlyInAnyOrder(INDEX, "calls-closed");
         assertThat(snapshots.get(new GetSnapshotsRequest("bucket"), DEFAULT).getSnapshots())
                 .hasSize(1);
         var restore = new RestoreSnapshotRequest("bucket", "calls")
                 .renamePattern(INDEX)
                 .renameReplacement("restored-calls")
                 .waitForCompletion(true);
-        assertThat(snapshots.restore(restore, DEFAULT).getRestoreInfo().successfulShards()).isEqualTo(2);
+        assertThat(snapshots.restore(restore, DEFAULT).getRestoreInfo().successfulShards())
+                .isEqualTo(2);
         assertThat(client.exists(new GetRequest("restored-calls", "1"), DEFAULT))
                 .isTrue();
         assertThat(snapshots
