@@ -146,6 +146,23 @@ class StoreFaultsTest {
     }
 
     @Test
+    void aConditionalPutUnderWayLocksItsKeyAlone() {
+        store.inject("{'quirks':['lockedKeys'],'rules':[{'hold':true,'clients':['victim']}]}");
+        var conditional = victim.put("locked", body("x"), Condition.ABSENT);
+        var plain = victim.put("free", body("x"), Condition.NONE);
+        eventually(() -> store.stats().get("held").size() == 2);
+        var read = healthy.get("locked");
+        eventually(() -> store.stats().at("/clients/healthy/requests").asInt() == 1);
+        assertThat(failureOf(healthy.get("free"))).isEqualTo(Kind.NOT_FOUND);
+        assertThat(read).isNotDone();
+
+        store.inject("{}");
+
+        assertThat(read.join().etag()).isEqualTo(conditional.join());
+        plain.join();
+    }
+
+    @Test
     void heldWriteIsJudgedWhenReleasedThoughItsClientHasGone() {
         Condition first = new Condition.Matches(
                 healthy.put("writers/w/head", body("first"), Condition.NONE).join());

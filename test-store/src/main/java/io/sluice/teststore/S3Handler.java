@@ -4,6 +4,7 @@ import io.sluice.blob.s3.S3Settings;
 import io.sluice.teststore.fault.Fate;
 import io.sluice.teststore.fault.Fate.Mishap;
 import io.sluice.teststore.fault.FaultInjector;
+import io.sluice.teststore.fault.Quirk;
 import io.sluice.teststore.protocol.Authenticator;
 import io.sluice.teststore.protocol.Exchange;
 import io.sluice.teststore.protocol.Pacer;
@@ -31,6 +32,7 @@ final class S3Handler {
     private final Statistics statistics;
     private final @Nullable Authenticator authenticator;
     private final String partition;
+    private final KeyLocks locks = new KeyLocks();
     private final Semaphore underWay = new Semaphore(MAX_REQUESTS_UNDER_WAY);
 
     S3Handler(
@@ -84,7 +86,7 @@ final class S3Handler {
 
     private void serve(S3Request request, Fate fate) throws IOException, InterruptedException {
         Exchange exchange = request.exchange();
-        try (Reply reply = execute(request, fate)) {
+        try (Reply reply = executeInTurn(request, fate)) {
             switch (fate.mishap()) {
                 case LOST_REPLY, LATE_WRITE -> exchange.hangUp();
                 case CUT_BODY ->
@@ -92,6 +94,15 @@ final class S3Handler {
                             reply, (long) (reply.length() * fate.keptFraction()), new Pacer(fate.bytesPerSecond()));
                 default -> exchange.send(reply, reply.length(), new Pacer(fate.bytesPerSecond()));
             }
+        }
+    }
+
+    private Reply executeInTurn(S3Request request, Fate fate) throws IOException, InterruptedException {
+        Runnable unlock = fate.quirks().contains(Quirk.LOCKED_KEYS) ? locks.enter(request) : () -> {};
+        try {
+            return execute(request, fate);
+        } finally {
+            unlock.run();
         }
     }
 

@@ -14,6 +14,9 @@ public enum Quirk {
     BARE_ETAGS,
     @JsonProperty("ignoredChecksums")
     IGNORED_CHECKSUMS,
+    /** A conditional PUT locks its key, against reads too, while its body arrives. */
+    @JsonProperty("lockedKeys")
+    LOCKED_KEYS,
     /** Reads give a version id, as in a bucket with versioning. */
     @JsonProperty("versions")
     VERSIONS
