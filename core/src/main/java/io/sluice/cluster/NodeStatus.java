@@ -85,12 +85,19 @@ public record NodeStatus(
      *
      * @param term the highest owner term that it has seen, which is its own while it is active
      * @param backlog whether a successor might have much to wait for, even one that seems to keep up
+     * @param refusesWrites whether its writes get a lasting 429, because it or its writer cannot publish
      */
     public record PrimaryStatus(
-            ShardId shard, PrimaryState state, long term, CheckpointId published, int mergesInFlight, boolean backlog) {
-        /** One with no backlog. */
+            ShardId shard,
+            PrimaryState state,
+            long term,
+            CheckpointId published,
+            int mergesInFlight,
+            boolean backlog,
+            boolean refusesWrites) {
+        /** One that has no backlog and refuses nothing. */
         public PrimaryStatus(ShardId shard, PrimaryState state, long term, CheckpointId published, int mergesInFlight) {
-            this(shard, state, term, published, mergesInFlight, false);
+            this(shard, state, term, published, mergesInFlight, false, false);
         }
     }
 

@@ -41,7 +41,8 @@ public final class StatusDelta {
                                 it.term(),
                                 termOnly(it.published()),
                                 Math.min(1, it.mergesInFlight()),
-                                it.backlog()))
+                                it.backlog(),
+                                false))
                         .toList(),
                 status.load(),
                 List.of());
@@ -180,7 +181,7 @@ public final class StatusDelta {
         primary.shard().writeTo(out);
         out.number(primary.state().ordinal()).number(primary.term());
         primary.published().writeTo(out);
-        out.number(primary.mergesInFlight()).flag(primary.backlog());
+        out.number(primary.mergesInFlight()).flag(primary.backlog()).flag(primary.refusesWrites());
     }
 
     private static PrimaryStatus readPrimary(Decoder in) {
@@ -190,6 +191,7 @@ public final class StatusDelta {
                 in.number(),
                 CheckpointId.readFrom(in),
                 in.count(),
+                in.flag(),
                 in.flag());
     }
 }

@@ -33,6 +33,9 @@ public final class SimStore implements BlobStore {
 
         /** The keys whose reads and deletes are always refused. */
         Predicate<String> refused = _ -> false;
+
+        /** The keys whose PUTs always fail. */
+        Predicate<String> unwritable = _ -> false;
     }
 
     private final World world;
@@ -80,7 +83,10 @@ public final class SimStore implements BlobStore {
 
     @Override
     public CompletableFuture<String> put(String key, Body body, Condition condition) {
-        return upload(body, bytes -> bucket.put(key, bytes, condition));
+        return upload(body, bytes -> {
+            if (faults.unwritable.test(key)) throw SimBucket.failure(Kind.UNKNOWN, key);
+            return bucket.put(key, bytes, condition);
+        });
     }
 
     @Override

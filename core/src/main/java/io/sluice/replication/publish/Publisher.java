@@ -46,6 +46,7 @@ final class Publisher {
     private final List<Head.Forfeit> newForfeits = new ArrayList<>();
     private Stored<Head> head;
     private long headAt;
+    private long counterAsked;
     private long packsPublished;
 
     Publisher(NodeContext node, Writer writer, Hints hints, Requests requests, Stored<Head> created) {
@@ -90,6 +91,13 @@ final class Publisher {
         forgottenTerms.merge(shard, term, Math::max);
     }
 
+    /** Has a head written even if nothing has changed, and returns the counter that it will reach. */
+    long askForHead() {
+        counterAsked = head().counter() + 1;
+        wake.raise();
+        return counterAsked;
+    }
+
     void wake() {
         wake.raise();
         changes.announce();
@@ -104,7 +112,7 @@ final class Publisher {
     }
 
     private boolean headIsDue() {
-        if (!newForfeits.isEmpty()) return true;
+        if (!newForfeits.isEmpty() || head().counter() < counterAsked) return true;
         long sinceHead = node.now() - headAt;
         boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
         for (Tenure tenure : writer.tenures()) {

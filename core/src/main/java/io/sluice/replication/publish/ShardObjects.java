@@ -1,5 +1,6 @@
 package io.sluice.replication.publish;
 
+import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Bundle;
@@ -31,12 +32,16 @@ final class ShardObjects {
         this.wanted = wanted;
     }
 
-    /** Fills and stores a new object. The caller must record its use before it next waits, or cleanup may take it. */
     <T> T store(Priority priority, Function<Bundle, T> fill) {
+        return store(priority, GiveUp.NEVER, fill);
+    }
+
+    /** Fills and stores a new object. The caller must record its use before it next waits, or cleanup may take it. */
+    <T> T store(Priority priority, GiveUp giveUp, Function<Bundle, T> fill) {
         Keys.SegmentKey place = new Keys.SegmentKey(shard, term, written++);
         Bundle bundle = new Bundle(Keys.segment(shard, term, place.number()));
         T result = fill.apply(bundle);
-        Requests requests = node.bucket().requests(priority, wanted);
+        Requests requests = node.bucket().requests(priority, wanted).givingUp(giveUp);
         Bundle note = requests.needsParts(bundle.length()) ? new Bundle(UploadNotes.keyFor(place)) : null;
         List<Bundle> bundles = note == null ? List.of(bundle) : List.of(note, bundle);
         bundles.forEach(each -> uploading.add(each.key()));

@@ -1,5 +1,6 @@
 package io.sluice.replication.publish;
 
+import io.sluice.blob.GiveUp;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
@@ -99,7 +100,10 @@ public final class Tenure {
                 checkpoints.merges().inFlight(),
                 departure.hasBacklog(refreshMillis(), node.now())
                         || checkpoints.merges().inFlight() > 0
-                        || !checkpoints.merges().pending().isEmpty());
+                        || !checkpoints.merges().pending().isEmpty(),
+                publishingRefusal() != null
+                        || (writer.log().lastingRefusal() != null
+                                && writer.log().refusal(isBusy()) != null));
     }
 
     /** Runs the whole tenure. It returns after a release, and throws {@link CancellationException} when deposed. */
@@ -141,7 +145,7 @@ public final class Tenure {
             // Nothing is unpublished here, but a successor might have taken writes without this writer knowing.
             if (forced) node.fibers().await(writer.log().confirm());
             if (!changed && checkpoints.pinsOldObjects()) {
-                checkpoints.stageAlone(Objects.requireNonNull(capture).snapshot());
+                checkpoints.stageAlone(Objects.requireNonNull(capture).snapshot(), whenStuck());
                 writer.publisher().awaitNextCheckpoint(this);
             }
         }
@@ -185,11 +189,15 @@ public final class Tenure {
         PinnedCapture previous = capture;
         capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
         if (previous != null) previous.release();
-        checkpoints.storeLargeFiles(capture.snapshot());
+        checkpoints.storeLargeFiles(capture.snapshot(), whenStuck());
         checkRunning();
         writer.packer().add(this, capture.snapshot());
         writer.publisher().awaitNextCheckpoint(this);
         unpublished.onCapturePublished();
+    }
+
+    private GiveUp whenStuck() {
+        return new StuckUpload(node.fibers(), writer, unpublished);
     }
 
     /** Any thread may call it. */

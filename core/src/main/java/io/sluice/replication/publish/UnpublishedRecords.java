@@ -30,6 +30,12 @@ final class UnpublishedRecords {
         return mark == null ? Long.MAX_VALUE : mark.slot();
     }
 
+    /** Whether they keep half of the log, or more, from being trimmed. */
+    boolean pinLog() {
+        WriterLog.Mark oldest = oldest();
+        return oldest != null && log.isHalfFullSince(oldest);
+    }
+
     /** Why the shard is too far behind with publishing to take writes, or null. A pause counts. Any thread may call it. */
     @Nullable
     String refusal(long now) {

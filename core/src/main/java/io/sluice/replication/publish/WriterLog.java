@@ -154,6 +154,10 @@ final class WriterLog {
         return mark != null && length.isLongSince(mark.bytesBefore());
     }
 
+    synchronized boolean isHalfFullSince(Mark mark) {
+        return length.isLongSince(mark.bytesBefore()) || open.number - mark.slot() > LogLength.MAX_SLOTS / 2;
+    }
+
     synchronized boolean isLong() {
         return length.isLong();
     }

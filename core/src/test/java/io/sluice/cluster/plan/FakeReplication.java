@@ -137,7 +137,13 @@ public final class FakeReplication {
             }
         }
         return new PrimaryStatus(
-                shard, state, owner.term(), new CheckpointId(owner.term(), 1), merging.test(shard) ? 1 : 0, backlog);
+                shard,
+                state,
+                owner.term(),
+                new CheckpointId(owner.term(), 1),
+                merging.test(shard) ? 1 : 0,
+                backlog,
+                false);
     }
 
     private void release(ShardId shard) {

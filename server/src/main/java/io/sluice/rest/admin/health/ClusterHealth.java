@@ -75,6 +75,7 @@ public record ClusterHealth(
     }
 
     private boolean writesAreStopped(ShardHealth shard) {
+        if (shard.writer() != null && shard.writer().refusesWrites()) return true;
         String primary = shard.primary().node();
         NodeStatus node = primary == null ? null : nodes.get(primary);
         return node != null && node.problems().stream().anyMatch(NodeStatus.Problem::stopsWrites);

@@ -57,6 +57,12 @@ class ClusterHealthTest {
     }
 
     @Test
+    void aPrimaryThatRefusesWritesIsRed() {
+        nodes.put("a", primary(new PrimaryStatus(SHARD, PrimaryState.ACTIVE, 1, APPLIED, 0, false, true), true));
+        assertThat(health(false, "b").status()).isEqualTo(Status.RED);
+    }
+
+    @Test
     void aPlannedMoveIsRelocatingAndNeverRed() {
         nodes.put("loading", replica(false));
         assertThat(health(false, "b", "loading").status()).isEqualTo(Status.GREEN);
@@ -84,6 +90,10 @@ class ClusterHealthTest {
     }
 
     private static NodeStatus primary(PrimaryState state, boolean serving) {
+        return primary(new PrimaryStatus(SHARD, state, 1, APPLIED, 0), serving);
+    }
+
+    private static NodeStatus primary(PrimaryStatus status, boolean serving) {
         return new NodeStatus(
                 0,
                 0,
@@ -92,7 +102,7 @@ class ClusterHealthTest {
                 0,
                 List.of(),
                 replica(serving).copies(),
-                List.of(new PrimaryStatus(SHARD, state, 1, APPLIED, 0)),
+                List.of(status),
                 NodeLoad.idle(NodeLoad.WARM),
                 List.of());
     }
