@@ -148,8 +148,11 @@ final class Node {
                 new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security, memory);
         catalog = new SharedCatalog(
                 fibers, storedCatalog, transport, this::audience, new Retirement(fibers, bucket)::retire);
-        StatusBoard status =
-                new StatusBoard(fibers, bucket, disk, new Problems(bucket.health(), resources.room(), catalog));
+        StatusBoard status = new StatusBoard(
+                fibers,
+                bucket,
+                disk,
+                new Problems(bucket.health(), resources.room(), resources.segmentMemory(), catalog));
         cluster = new ClusterNode(
                 settings,
                 transport,

@@ -9,6 +9,7 @@ import io.sluice.cluster.NodeStatus.Problem;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import io.sluice.index.folder.DiskRoom;
+import io.sluice.index.reader.SegmentMemory;
 import io.sluice.replication.Replication;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /** Gathers what keeps this node from part of its work, for health to show. For fibers only. */
-record Problems(StoreHealth store, DiskRoom room, CatalogService catalogs) {
+record Problems(StoreHealth store, DiskRoom room, SegmentMemory segments, CatalogService catalogs) {
     /** Cleanup alone needs the others. */
     private static final Set<Errand.Verb> FOR_FILES = EnumSet.of(Errand.Verb.GET, Errand.Verb.PUT, Errand.Verb.UPLOAD);
 
@@ -38,6 +39,8 @@ record Problems(StoreHealth store, DiskRoom room, CatalogService catalogs) {
         if (writeRefusal != null) problems.add(new Problem(writeRefusal, false, false));
         String noRoom = room.problem();
         if (noRoom != null) problems.add(new Problem(noRoom, false, false));
+        String noHeap = segments.problem();
+        if (noHeap != null) problems.add(new Problem(noHeap, false, false));
         Map<String, List<ShardId>> byCause = new TreeMap<>();
         replication
                 .damagedShards()
