@@ -156,24 +156,41 @@ public record AliasChanges(List<Action> actions) {
     }
 
     /**
-     * The indices to which some alias may no longer pass the writes that it did. A removal that finds nothing counts too, since
-     * it may repeat a request that was not acknowledged.
+     * The indices to which some alias may no longer pass the writes that it did. An action that changes nothing counts widely, since it
+     * may repeat a request that was not acknowledged.
      */
     List<IndexMetadata> narrowed(Catalog before) {
+        boolean repeated = actions.stream()
+                .anyMatch(action -> action instanceof Add add
+                        && add.aliases().stream().anyMatch(alias -> isInPlace(before, alias, add)));
         Map<String, IndexMetadata> narrowed = new TreeMap<>();
         AliasDraft draft = new AliasDraft(before);
         for (Action action : actions) {
             Stream<IndexMetadata> indices = switch (action) {
-                case Add add -> add.aliases().stream().flatMap(alias -> Stream.ofNullable(before.writeIndexOf(alias)));
-                case Remove remove ->
-                    draft.indices(remove.indices()).stream()
-                            .filter(index -> remove.indices().parts().contains(index.name())
-                                    || !draft.matching(index, remove.patterns()).isEmpty());
+                case Add add ->
+                    add.aliases().stream()
+                            .flatMap(alias -> repeated
+                                    ? before.byAlias(alias).stream()
+                                    : Stream.ofNullable(before.writeIndexOf(alias)));
+                case Remove remove -> {
+                    List<IndexMetadata> named = draft.indices(remove.indices());
+                    List<IndexMetadata> losing = named.stream()
+                            .filter(index ->
+                                    !draft.matching(index, remove.patterns()).isEmpty())
+                            .toList();
+                    yield (losing.isEmpty() || repeated ? named : losing).stream();
+                }
                 case RemoveIndex _, Keep _ -> Stream.empty();
             };
             indices.forEach(index -> narrowed.put(index.name(), index));
         }
         return List.copyOf(narrowed.values());
+    }
+
+    private static boolean isInPlace(Catalog catalog, String alias, Add add) {
+        return catalog.byAlias(alias).stream()
+                .anyMatch(index -> add.options().equals(index.aliases().get(alias))
+                        && Wildcards.matchesAny(add.indices().parts(), index.name()));
     }
 
     private static void applyAdd(AliasDraft draft, Add add) {

@@ -9,6 +9,8 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.write.FakeCatalog;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,5 +47,22 @@ final class AliasChangesTest {
         assertThat(actions("remove", 1, _ -> "s*").narrowed(add.apply(plain)))
                 .map(IndexMetadata::name)
                 .containsExactly("items");
+    }
+
+    @Test
+    void aRepeatedChangeNarrowsWhatTheFirstDid() {
+        Catalog before = actions("add", 1, _ -> "shop")
+                .apply(plain.with(plain.indices().get("items").copy("next", "u2", 0)));
+        for (String actions : List.of(
+                "{'add':{'index':'next','alias':'shop','is_write_index':true}}",
+                "{'remove':{'index':'*','alias':'shop'}},{'add':{'index':'next','alias':'shop'}}")) {
+            byte[] body = ("{'actions':[" + actions + "]}").replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+            AliasChanges swap = AliasChanges.parse((ObjectNode) Json.parse(body), WildcardDeletes.REFUSED);
+            assertThat(swap.narrowed(before)).map(IndexMetadata::name).containsExactly("items");
+            assertThat(swap.narrowed(swap.apply(before)))
+                    .as(actions)
+                    .map(IndexMetadata::name)
+                    .contains("items");
+        }
     }
 }
