@@ -13,7 +13,7 @@ Segments of earlier releases have no such checksums, and a large one may never b
 
 Not covered: terms, postings and doc values between two patrols. Lucene reads them at random through a mapping, and a checksum for each block would be paid by every search.
 
-Two leads went with it. An unchecked exception no longer ends the audit's thread. Any I/O error on a file still counts as damage: that costs a download, and never an answer.
+Two leads went with it. An unchecked exception no longer ends the audit's thread. A file that a scrub or patrol cannot open is tried again, or a process out of descriptors would discard every file. An error in a read still counts as damage: that costs a download, and never an answer.
 
 **Cost.** 12 bytes a document, a checksum for each value that is read or merged, and up to 10 MB/s of uncached reads on each node. The stored fields' part has version 1. An old segment opens more slowly, and takes 1 MB of heap for each GB of sources.
 

@@ -211,6 +211,21 @@ class LocalFilesTest {
     }
 
     @Test
+    void aFileThatCannotBeOpenedJustNowIsNoDamage() throws IOException {
+        IndexFile file = receiveLarge();
+        storage.close();
+        try (IndexResources idle = new IndexResources(new IndexResources.Limits(LARGE, 1 << 30, Duration.ofHours(1)))) {
+            storage = LuceneStorage.open(folder, idle, damage::add);
+            assertThat(storage.has(file)).isTrue();
+            // A loop of links fails an open as a lack of descriptors does.
+            Files.delete(pathOf(file));
+            Files.createSymbolicLink(pathOf(file), pathOf(file));
+            idle.audits().forEach(audit -> audit.patrol(Duration.ZERO));
+            assertThat(damage).isEmpty();
+        }
+    }
+
+    @Test
     void aTouchedFileIsNoDamage() throws IOException {
         IndexFile file = receiveLarge();
         Files.setLastModifiedTime(pathOf(file), FileTime.fromMillis(0));

@@ -71,6 +71,8 @@ final class StuckWorkTest {
 
     @Test
     void aLoadingCopyFetchesAMergeThatSharesAFileWithItsCheckpoint() throws IOException {
+        // The shared file is then older than the pack that brings the checkpoint.
+        write();
         replica.storeFaults().cutOffUntil = Long.MAX_VALUE;
         CompletableFuture<?> merge = merge(List.of(manifest().files().getFirst().file()));
         world.runFor(3_000);

@@ -1,6 +1,8 @@
 package io.sluice.index.folder;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -73,7 +75,17 @@ public final class FileAudit {
     }
 
     private static void verifyOnDisk(WholeFile file, Duration pause) throws IOException {
-        verify(file, () -> WholeFile.matchesOnDisk(file.path, file.file, _ -> LockSupport.parkNanos(pause.toNanos())));
+        try {
+            verify(
+                    file,
+                    () -> WholeFile.matchesOnDisk(file.path, file.file, _ -> LockSupport.parkNanos(pause.toNanos())));
+        } catch (NoSuchFileException e) {
+            throw e;
+        } catch (FileSystemException e) {
+            // It could not be opened, as when the process has no descriptor left. That says nothing of its bytes.
+            LOG.debug("cannot check {} now", file.path, e);
+            file.needsChecksum = true;
+        }
     }
 
     /** Checks a file now, and throws if it is damaged. */
