@@ -101,6 +101,127 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [The baseline](baseline.md): the commit that speed is compared with.
 - [Modules](modules.md): how the code is divided.
 
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, its fix and its test. The finders were models.
+
+- [A node that had not joined acknowledged changes that it told to nobody](bugs/acknowledged-before-joining.md)
+- [An acknowledged move was never made](bugs/acknowledged-move-was-dropped.md)
+- [An alias or pattern got a 404 when one index behind it was deleted](bugs/alias-loses-index-404.md)
+- [Four more ways for one text or source to fill the heap](bugs/analysis-siblings.md)
+- [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
+- [`>5` on a query string's default field was taken for a word](bugs/bare-comparison-was-a-word.md)
+- [A boolean's sort value was refused as text](bugs/boolean-search-after-text.md)
+- [A boosted `min_score` had hits, but a total of 0 and empty facets](bugs/boost-dropped-from-min-score.md)
+- [A node with an older mapping showed buckets as those of an unmapped field](bugs/buckets-shown-by-old-mapping.md)
+- [A bulk went on after a 429](bugs/bulk-after-a-429.md)
+- [`export` and `load` waited for ever on a connection that fell silent inside an answer](bugs/command-waits-for-half-an-answer.md)
+- [`status` and the other commands failed or stood with one node hung](bugs/commands-and-a-hung-node.md)
+- [A node without the store became the controller](bugs/controller-without-the-store.md)
+- [`copy-snapshot` did not check the manifests that it copied](bugs/copy-leaves-manifest-unchecked.md)
+- [`copy-snapshot` reported success for a backup that could not be restored](bugs/copy-trusts-present-objects.md)
+- [Copies of one checkpoint scored a `cross_fields` query differently](bugs/cross-fields-copies-differed.md)
+- [A number for a date was read as milliseconds, whatever the field's format](bugs/date-number-read-as-millis.md)
+- [`YYYY-MM-DD` read 5 March as 5 January, and `yyyy-QQ` every quarter as the first](bugs/date-pattern-slips.md)
+- [`_delete_by_query` answers 409 after it has deleted documents](bugs/delete-by-query-409.md)
+- [`_delete_by_query` deleted 13 documents where a search showed 5](bugs/delete-by-query-drops-boost.md)
+- [`_delete_by_query` deleted documents that did not match](bugs/delete-by-query-grows.md)
+- [`_delete_by_query` emptied the index that its alias had left](bugs/delete-by-query-old-alias.md)
+- [With no controller, deleting one index stopped the writes of all others](bugs/deletion-without-a-controller.md)
+- [One document on an n-gram field ended its primary](bugs/document-ends-every-node.md)
+- [An expired delete marker can return after a failover](bugs/expired-marker-returns.md)
+- [One accepted document failed the export of its index](bugs/export-deep-document.md)
+- [A filter aggregation on `now` kept its first answer](bugs/filter-aggregation-froze-now.md)
+- [Paging by score skipped hits when a filter required a searched word](bugs/filter-changed-rounding.md)
+- [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)
+- [Gets with `stored_fields` ended a node](bugs/get-stored-fields-ends-node.md)
+- [The rest of a gzip input was dropped in silence](bugs/gzip-silent-end.md)
+- [Health stayed green with no controller, and a cut-off node stayed ready](bugs/health-and-readiness-without-a-controller.md)
+- [The high-level Java client's multi-gets found nothing, and its creates were refused](bugs/high-level-client-stand-ins.md)
+- [The Java clients threw on a missing index's error, and on `_stats`](bugs/java-clients-cannot-read-answers.md)
+- [A damaged file of 32 MiB or more was served after a restart](bugs/large-file-served-unchecked.md)
+- [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
+- [`load` doubled, overwrote or revived an item after it had skipped a line for its id](bugs/load-after-a-skipped-line.md)
+- [`load` could not be run again through an alias of two indices](bugs/load-again-through-alias.md)
+- [`load` let a later line decide a new field's type](bugs/load-object-of-nulls.md)
+- [`load` lost one of two exported documents with one id, and exited with 0](bugs/load-skips-twin-id.md)
+- [`load` turned half a surrogate pair in an id into `?`](bugs/load-surrogate-id.md)
+- [`load` exited with 0, and a try that it had given up then overwrote a later line](bugs/load-try-in-doubt.md)
+- [A `copy_to` target that could not be a field held up its bulks](bugs/long-copy-to-stalls.md)
+- [Long field names ended every node](bugs/long-field-names.md)
+- [A sort by long keywords ended a node](bugs/long-keywords-sort.md)
+- [`min_doc_count: 0` over long keywords ended a node](bugs/long-keywords-terms.md)
+- [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
+- [Raising `refresh_interval` made a healthy shard refuse writes](bugs/longer-refresh-refused-writes.md)
+- [A bucket that had lost its catalog was taken for an empty one](bugs/lost-catalog-starts-anew.md)
+- [One call with 30,000 alias actions held up every new field](bugs/many-aliases.md)
+- [Creating 1,000 shards got a healthy writer deposed](bugs/many-shards-deposed-a-writer.md)
+- [`PUT _mapping` took changes that spoil stored values](bugs/mapping-update-spoils-values.md)
+- [A large merge was published that no replica had checked](bugs/merge-unchecked-after-outage.md)
+- [A multi-get of 70 KB ended a node](bugs/mget-copies-url-lists.md)
+- [On MinIO, a primary that falls silent inside a conditional PUT stalls its failover](bugs/minio-lock-stalls-failover.md)
+- [After MinIO restarted, cleanup never found an unfinished upload](bugs/minio-restart-hides-uploads.md)
+- [A log slot that had vanished read as the log's end](bugs/missing-log-slot.md)
+- [A lost owner record started the shard again, empty](bugs/missing-owner-empties-shard.md)
+- [A moving copy was dropped as soon as its replacement died](bugs/move-dropped-the-old-copy.md)
+- [A planned move held writes while the shard flushed](bugs/move-waited-for-a-flush.md)
+- [One bad value failed a whole `_msearch`](bugs/msearch-fails-whole.md)
+- [A 404 or 412 that a request cannot have ended the process](bugs/odd-store-error-ends-node.md)
+- [Refuted: a restore could make documents of 0.1.0 pass for current](bugs/old-documents-taken-for-current.md)
+- [Documents of 0.1.0 sorted as infinitely far by a subfield or a `copy_to` target](bugs/old-places-sorted-as-far.md)
+- [Each page of an older scroll compiled its mapping again for every shard](bugs/old-view-recompiles.md)
+- [One key that could not be deleted or read stopped all cleanup](bugs/one-bad-key-stops-cleanup.md)
+- [One unreadable owner record stopped the searches of a writer's other shards](bugs/owner-read-stops-searches.md)
+- [A search that allowed partial results waited 30 s and then gave no part](bugs/partial-search-waits-for-silent-node.md)
+- [The aggregations of a point in time followed the newest mapping](bugs/point-in-time-aggregations-new-mapping.md)
+- [Sixty points in time used up the memory mappings of a node](bugs/points-in-time-exhaust-mappings.md)
+- [One accepted number made `pretty` and `filter_path` a 500](bugs/pretty-huge-exponent.md)
+- [A move or failover gave the primary to a copy that lacked a large merge](bugs/primary-went-to-a-lagging-copy.md)
+- [A repeated alias swap was acknowledged without its barrier](bugs/repeated-swap-skips-barrier.md)
+- [`*,*,…` in an `_msearch` header took memory without bound](bugs/repeated-wildcards.md)
+- [A replaced node woke and served beside its twin](bugs/replaced-node.md)
+- [Acknowledged writes ended each node that replayed them](bugs/replay-ends-every-node.md)
+- [A waiting restore answered 200 with no shard restored](bugs/restore-answers-200-early.md)
+- [A restore by the high-level client left out a snapshot's closed indices](bugs/restore-skips-closed.md)
+- [A restore dropped an alias, or refused a sound snapshot for one](bugs/restore-spoils-aliases.md)
+- [A restore of a damaged snapshot never answered](bugs/restore-waits-for-ever.md)
+- [A retry that was held up for ten minutes could apply twice](bugs/retry-held-for-ten-minutes.md)
+- [A chain of token filters ended a node, or never ended](bugs/runaway-analysis.md)
+- [A scroll ended early or repeated hits when its mapping changed](bugs/scroll-new-mapping.md)
+- [A scroll skipped a page when a request was sent again](bugs/scroll-skips-page.md)
+- [One search ended each node that had a copy](bugs/search-ends-every-copy.md)
+- [A search with `timeout=1s` waited up to 60 s](bugs/search-outlasts-timeout.md)
+- [A merge waited for ever after its replica moved](bugs/shared-dictionary-stops-merge.md)
+- [Silent connections shut out every user, or held the whole budget](bugs/silent-clients.md)
+- [A slow name server had healthy nodes taken for dead](bugs/slow-name-server.md)
+- [Ten small answers differed from OpenSearch's](bugs/small-differences.md)
+- [Deleting `*,-monthly-*` also deleted the snapshots that it excluded](bugs/snapshot-exclusion-ignored.md)
+- [A starting node listed no nodes](bugs/sniff-lists-no-nodes.md)
+- [A returning replica never served, since its stale view filled the disk](bugs/stale-view-fills-disk.md)
+- [`lamp for*` found nothing](bugs/starred-stop-word-emptied-query.md)
+- [A client that read a large answer steadily was cut off](bugs/steady-reader-cut-off.md)
+- [Settings were stored with other text than was accepted](bugs/stored-settings-differ.md)
+- [Two copies that could not be loaded held up every drain](bugs/stuck-moves-blocked-drains.md)
+- [One shard whose upload kept failing stopped every index on its writer](bugs/stuck-upload-stopped-its-writer.md)
+- [A bucket with versioning suspended kept a marker for every deleted object](bugs/suspended-versioning-keeps-markers.md)
+- [An alias swap failed an item because another index had its id](bugs/swap-fails-item-with-shared-id.md)
+- [A phrase with synonyms lost the gaps of its stop words](bugs/synonym-phrase-lost-gaps.md)
+- [Searches that waited for a token starved replication](bugs/token-waits-stall-node.md)
+- [A second cluster started on a bucket in use](bugs/two-clusters-one-bucket.md)
+- [Four differences from OpenSearch were meant, but not listed](bugs/unlisted-differences.md)
+- [A node ran without the flag that keeps JDK 25 from dropping locks](bugs/unsafe-compiler-flag.md)
+- [An update dropped a number that was the same double as the old one](bugs/update-drops-close-decimal.md)
+- [An update of a large array ended its primary, and then the next](bugs/update-ends-every-node.md)
+- [An update made rot on the primary's disk permanent](bugs/update-keeps-damage.md)
+- [A new node upgraded the bucket beside running old ones](bugs/upgrade-beside-old-nodes.md)
+- [`verify` called a sound bucket damaged when the store refused its keys](bugs/verify-calls-refusal-damage.md)
+- [`verify` passed a damaged definition or list of borrowed objects](bugs/verify-misses-needed-objects.md)
+- [Searches at once over different wide indices ended a node](bugs/wide-searches-end-node.md)
+- [Small segments of a wide index filled the heap](bugs/wide-segments-end-node.md)
+- [A woken or cut-off node read by an old alias](bugs/woken-node-old-catalog.md)
+- [Writes landed after a close, block or alias swap was acknowledged](bugs/writes-after-a-close.md)
+- [Wrong passwords kept out every user whom a node had not yet seen](bugs/wrong-passwords-lock-out.md)
+
 ## Figures of release 0.1.0
 
 - [Targets and results](figures-0.1.0/targets.md): the headline figures, misses included.
