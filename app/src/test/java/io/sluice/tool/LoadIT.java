@@ -114,6 +114,18 @@ class LoadIT {
     }
 
     @Test
+    void aLoadThatMapsAFieldSoThatItsOwnFractionsAreCutIsNoSuccess() throws IOException {
+        byte[] prices = "{\"price\": 10}\n{\"price\": 10.99}\n".getBytes(StandardCharsets.UTF_8);
+        Script guessed = load("guessed", prices);
+        assertThat(guessed.exitCode()).as(guessed.output()).isEqualTo(3);
+        assertThat(guessed.output()).contains("line 2: [price] has a fraction");
+
+        CLUSTER.call("PUT", "/chosen", "{\"mappings\": {\"properties\": {\"price\": {\"type\": \"long\"}}}}")
+                .ok();
+        assertThat(load("chosen", prices).succeeded().output()).contains("line 2: [price] has a fraction");
+    }
+
+    @Test
     void newFieldsGetTheTypesThatLoadingInOrderWouldGive() throws IOException {
         CLUSTER.call("PUT", "/ordered", "{\"settings\": {\"number_of_shards\": 4}}")
                 .ok();

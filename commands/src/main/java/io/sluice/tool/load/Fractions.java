@@ -22,16 +22,23 @@ final class Fractions {
         });
     }
 
+    /** A field that cuts, and the first line that it cuts. */
+    record Cut(long line, String path, String type) {
+        String message() {
+            return "line " + line + ": [" + path + "] has a fraction and is mapped as " + type
+                    + ", so searches see only its whole part. Create the index with a mapping to keep it";
+        }
+    }
+
     /** Given the answer to {@code GET /index/_mapping}. */
-    List<String> warnings(JsonNode indices) {
-        List<String> warnings = new ArrayList<>();
+    List<Cut> cutBy(JsonNode indices) {
+        List<Cut> cuts = new ArrayList<>();
         firstLines.forEach((path, line) -> indices.valueStream()
                 .map(index -> typeOf(path, index.path("mappings")))
                 .filter(WHOLE_TYPES::contains)
                 .findFirst()
-                .ifPresent(type -> warnings.add("line " + line + ": [" + path + "] has a fraction and is mapped as "
-                        + type + ", so searches see only its whole part. Create the index with a mapping to keep it")));
-        return warnings;
+                .ifPresent(type -> cuts.add(new Cut(line, path, type))));
+        return cuts;
     }
 
     /** Empty if the path is not a mapped field. */

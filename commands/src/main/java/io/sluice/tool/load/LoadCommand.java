@@ -30,9 +30,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "load",
         description =
-                "Streams JSON Lines, plain or gzipped, into an index. Names each line that is rejected, and then exits with 3.")
+                "Streams JSON Lines, plain or gzipped, into an index. Exits with 3 if a line was rejected, or lost a fraction in a field that the load added.")
 public final class LoadCommand implements Callable<Integer> {
-    private static final int SOME_REJECTED = 3;
+    private static final int NOT_ALL_AS_GIVEN = 3;
 
     @Parameters(
             index = "0",
@@ -74,8 +74,9 @@ public final class LoadCommand implements Callable<Integer> {
         try (FileInputStream in =
                         file.equals("-") ? new FileInputStream(FileDescriptor.in) : new FileInputStream(file);
                 Connection connection = Connection.open(servers)) {
+            JsonNode mappedBefore = mappings(connection);
             try (progress) {
-                NewFields newFields = new NewFields(UnmappedTargets.filledBy(mappings(connection)));
+                NewFields newFields = new NewFields(UnmappedTargets.filledBy(mappedBefore));
                 Doubts doubts = new Doubts(progress::report);
                 BulkSender sender = new BulkSender(new Tries(connection, patience), index, patience, tally, doubts);
                 load(in, sender, Existing.in(connection, index), newFields, progress);
@@ -87,10 +88,13 @@ public final class LoadCommand implements Callable<Integer> {
             if (tally.isEmpty()) throw new IOException("the input has no documents");
             if (tally.loaded.sum() + tally.moved.sum() > 0) {
                 connection.call("POST", "/" + Connection.segment(index) + "/_refresh");
-                fractions.warnings(mappings(connection)).forEach(progress::report);
+                List<Fractions.Cut> cuts = fractions.cutBy(mappings(connection));
+                cuts.forEach(cut -> progress.report(cut.message()));
+                // A type that was there before is the user's choice. One that the first line decided is not.
+                if (!fractions.cutBy(mappedBefore).containsAll(cuts)) return NOT_ALL_AS_GIVEN;
             }
         }
-        return tally.rejected() == 0 ? 0 : SOME_REJECTED;
+        return tally.rejected() == 0 ? 0 : NOT_ALL_AS_GIVEN;
     }
 
     private JsonNode mappings(Connection connection) throws IOException, InterruptedException {
