@@ -6,7 +6,7 @@
 
 **Cause.** The run resolved its names once, in the cached catalog, and its deletes named the index, so no primary looked at the alias.
 
-**Fix.** It reads the catalog before it chooses. Before each page it checks that the names still show the same documents, with the same filter and routing, and otherwise ends with a 503. Deletes through an alias that takes writes carry it, so the primary decides as for any write. For other aliases and patterns, the one page that is on its way may still land.
+**Fix.** It reads the catalog before it chooses. Before each page it checks that the names still show the same documents, with the same filter and routing, and otherwise ends with a 503. The deletes [carry their aliases](delete-by-query-last-page.md), so the primary decides as for any write.
 
 **Cost.** One read of the catalog for each run.
 

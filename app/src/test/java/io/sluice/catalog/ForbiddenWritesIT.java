@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -67,5 +68,33 @@ final class ForbiddenWritesIT {
         assertThat(created(bulk.join())).isEqualTo(ITEMS);
         assertThat(count("blue")).isEqualTo(left);
         assertThat(count("green")).isEqualTo(ITEMS - left);
+    }
+
+    @Test
+    void aRestoreOfAnAliasWaitsForTheWritesThatWentThroughIt() throws Exception {
+        CLUSTER.createIndex("ledger", ALONE);
+        change("PUT", "/ledger/_alias/books", "");
+        CLUSTER.call("PUT", "/_snapshot/bucket/books?wait_for_completion=true", "{\"indices\":\"ledger\"}")
+                .ok();
+        CLUSTER.storeFaults("{\"methods\": [\"PUT\"], \"keyPattern\": \"/log/\", \"hold\": true}");
+        CompletableFuture<JsonNode> write = CompletableFuture.supplyAsync(
+                () -> CLUSTER.call("PUT", "/books/_doc/1", "{}").ok(), Thread::startVirtualThread);
+        TestCluster.Response restored;
+        try {
+            eventually(() -> assertThat(CLUSTER.get("/ledger/_stats")
+                            .ok()
+                            .at("/_all/primaries/indexing/index_total")
+                            .asInt())
+                    .isOne());
+            restored = CLUSTER.call("POST", "/_snapshot/bucket/books/_restore?timeout=1s", """
+                {"rename_pattern": ".+", "rename_replacement": "ledger-2"}""");
+        } finally {
+            CLUSTER.storeFaults("{}");
+        }
+
+        assertThat(restored.status()).as("the write had not landed yet").isEqualTo(503);
+        assertThat(restored.body()).contains("has not confirmed its aliases");
+        write.exceptionally(_ -> null).join();
+        change("PUT", "/ledger-2/_alias/books", "");
     }
 }

@@ -59,7 +59,7 @@ final class Jobs {
      * Enters a job into the catalog along with a change, does it, and stores the change that it returns if the job is still
      * listed by then. If any of that throws, the job is given up.
      */
-    void run(Holds.Job job, UnaryOperator<Catalog> start, Supplier<UnaryOperator<Catalog>> work) {
+    CatalogService.Change run(Holds.Job job, UnaryOperator<Catalog> start, Supplier<UnaryOperator<Catalog>> work) {
         running.put(job.id(), fibers.millis());
         try {
             fibers.await(catalogs.update(catalog -> {
@@ -68,7 +68,7 @@ final class Jobs {
             }));
             UnaryOperator<Catalog> finish = work.get();
             long now = fibers.wallMillis();
-            fibers.await(catalogs.update(catalog -> {
+            return fibers.await(catalogs.update(catalog -> {
                 requireListed(catalog, job);
                 return finish.apply(
                         catalog.with(catalog.holds().ended(job.id(), SnapshotEntry.State.SUCCESS, "", now)));

@@ -147,7 +147,8 @@ public final class Snapshots {
      *
      * @param add adds them to a catalog, or throws if it cannot take them
      */
-    public CompletableFuture<Boolean> restore(SnapshotEntry from, List<Restored> indices, UnaryOperator<Catalog> add) {
+    public CompletableFuture<CatalogService.Change> restore(
+            SnapshotEntry from, List<Restored> indices, UnaryOperator<Catalog> add) {
         UnaryOperator<Catalog> checked = catalog -> {
             if (!catalog.holds().lists(from.uuid())) throw missing(from.name());
             return add.apply(catalog);
@@ -160,7 +161,7 @@ public final class Snapshots {
                 var _ = checked.apply(catalog);
                 return catalog;
             };
-            jobs.run(job, trial, () -> {
+            return jobs.run(job, trial, () -> {
                 Restoration restoration = new Restoration(fibers, requestsFor(job));
                 List<Holds.Loan> loans = indices.stream()
                         .map(restored -> restoration.prepare(restored.source(), restored.index()))
@@ -171,7 +172,6 @@ public final class Snapshots {
                     return next;
                 };
             });
-            return true;
         });
     }
 

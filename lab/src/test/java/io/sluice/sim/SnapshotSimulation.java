@@ -166,7 +166,7 @@ final class SnapshotSimulation implements SimBucket.Observer {
         }
     }
 
-    private CompletableFuture<Boolean> restore(LuceneNode.Run run, SnapshotEntry entry) {
+    private CompletableFuture<?> restore(LuceneNode.Run run, SnapshotEntry entry) {
         if (entry.state() != SnapshotEntry.State.SUCCESS || entry.indices().isEmpty())
             return CompletableFuture.completedFuture(false);
         String name = "r" + names++;
@@ -187,7 +187,7 @@ final class SnapshotSimulation implements SimBucket.Observer {
     private void checkWhatIsLeft() {
         await("the end of every job", () -> stored.holds().jobs().isEmpty());
         for (SnapshotEntry entry : stored.holds().snapshots().stream().limit(2).toList()) {
-            CompletableFuture<Boolean> restored = restore(nodes.getFirst().run(), entry);
+            CompletableFuture<?> restored = restore(nodes.getFirst().run(), entry);
             await("a restore", restored::isDone);
             restored.join();
         }

@@ -196,7 +196,7 @@ public record IndexExpression(
         }
 
         IndexTarget target() {
-            return new IndexTarget(index, isAlias() ? List.of(index.aliases().get(name)) : List.of());
+            return new IndexTarget(index, isAlias() ? List.of(name) : List.of());
         }
     }
 

@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * An index as a request reached it.
  *
- * @param aliases the options of each alias that led here; none if the index was named itself
+ * @param aliases the name of each alias that led here; none if the index was named itself
  */
-public record IndexTarget(IndexMetadata index, List<JsonNode> aliases) {
+public record IndexTarget(IndexMetadata index, List<String> aliases) {
 
     /** The routing for one document: the alias's if it has one, else the request's. */
     public @Nullable String documentRouting(@Nullable String requested) {
         String fixed = aliases.isEmpty()
                 ? null
-                : aliases.getFirst().path("index_routing").textValue();
+                : options(aliases.getFirst()).path("index_routing").textValue();
         if (fixed == null) return requested;
         if (requested != null && !requested.equals(fixed)) {
             throw SluiceException.illegalArgument("the alias has index routing associated with it [" + fixed
@@ -36,8 +36,8 @@ public record IndexTarget(IndexMetadata index, List<JsonNode> aliases) {
     public List<String> searchRouting(List<String> requested) {
         if (aliases.isEmpty()) return requested;
         Set<String> allowed = new TreeSet<>();
-        for (JsonNode alias : aliases) {
-            String values = alias.path("search_routing").textValue();
+        for (String alias : aliases) {
+            String values = options(alias).path("search_routing").textValue();
             if (values == null) return requested;
             allowed.addAll(List.of(values.split(",", -1)));
         }
@@ -52,11 +52,16 @@ public record IndexTarget(IndexMetadata index, List<JsonNode> aliases) {
 
     /** A query that every hit and every aggregated document must also match, or null. */
     public @Nullable JsonNode filter() {
-        if (aliases.isEmpty() || !aliases.stream().allMatch(alias -> alias.has("filter"))) return null;
+        if (aliases.isEmpty()
+                || !aliases.stream().allMatch(alias -> options(alias).has("filter"))) return null;
         ObjectNode query = Json.object();
         ArrayNode any = query.putObject("bool").putArray("should");
-        aliases.forEach(alias -> any.add(alias.get("filter")));
+        aliases.forEach(alias -> any.add(options(alias).get("filter")));
         return query;
+    }
+
+    private JsonNode options(String alias) {
+        return index.aliases().path(alias);
     }
 
     IndexTarget requireOpen() {

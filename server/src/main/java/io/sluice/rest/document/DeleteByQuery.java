@@ -3,7 +3,6 @@ package io.sluice.rest.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -278,9 +277,7 @@ final class DeleteByQuery {
                 retries++;
                 Thread.sleep(Duration.ofSeconds(1));
             }
-            List<Outcome> outcomes = router.execute(addressed(shard, left), WriteRouter.Refresh.NO, timeout)
-                    .join()
-                    .outcomes();
+            List<Outcome> outcomes = send(shard, left);
             List<Operation> refused = new ArrayList<>();
             for (int i = 0; i < left.size(); i++) {
                 if (outcomes.get(i).isRefusal() && waited < MAX_REFUSED_SECONDS) refused.add(left.get(i));
@@ -292,35 +289,31 @@ final class DeleteByQuery {
         }
     }
 
-    /** Throws unless the names still lead to the shard's documents. If they are an alias that takes writes, the primary checks that too. */
-    private List<Item> addressed(Shard shard, List<Operation> deletions) {
-        Catalog catalog = resolver.cached();
-        IndexMetadata index = expression.targets(catalog).stream()
+    /** Throws unless the names still lead to the shard's documents. The primary checks that their aliases stay as they are now. */
+    private List<Outcome> send(Shard shard, List<Operation> deletions) {
+        IndexTarget now = expression.targets(resolver.cached()).stream()
                 .filter(target -> showsTheSame(target, shard.target()))
-                .map(IndexTarget::index)
                 .findFirst()
                 .orElseThrow(() -> new SluiceException(
                         503,
                         Addressing.ALIAS_CHANGED,
                         expression.parts() + " no longer stands for the documents that were chosen in ["
                                 + shard.index().name() + "]"));
-        String alias =
-                expression.parts().size() == 1 && takesWrites(expression.parts().getFirst(), index, catalog)
-                        ? expression.parts().getFirst()
-                        : null;
-        return deletions.stream()
-                .map(deletion -> new Item(index, shard.id(), deletion, alias))
+        List<Addressing.View> views = now.aliases().stream()
+                .map(alias -> Addressing.View.of(now.index(), alias))
                 .toList();
+        List<Item> items = deletions.stream()
+                .map(deletion -> new Item(now.index(), shard.id(), deletion))
+                .toList();
+        return router.execute(items, views, WriteRouter.Refresh.NO, timeout)
+                .join()
+                .outcomes();
     }
 
     private boolean showsTheSame(IndexTarget now, IndexTarget before) {
         return now.index().uuid().equals(before.index().uuid())
                 && Objects.equals(now.filter(), before.filter())
                 && now.searchRouting(routing).equals(before.searchRouting(routing));
-    }
-
-    private static boolean takesWrites(String alias, IndexMetadata index, Catalog catalog) {
-        return index.aliases().has(alias) && index.equals(catalog.writeIndexOf(alias));
     }
 
     private void count(Shard shard, Operation operation, Outcome outcome) {

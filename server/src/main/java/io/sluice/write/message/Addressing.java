@@ -5,6 +5,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalogVersion the sender's. A primary that knows less must not refuse the batch.
  */
-public record Addressing(long catalogVersion, List<Alias> aliases) {
-    public static final Addressing BY_NAME = new Addressing(0, List.of());
+public record Addressing(long catalogVersion, List<Alias> aliases, List<View> views) {
+    public static final Addressing BY_NAME = new Addressing(0, List.of(), List.of());
 
     /** The type of a refusal after which the sender looks the alias up again. */
     public static final String ALIAS_CHANGED = "alias_changed_exception";
@@ -35,28 +36,52 @@ public record Addressing(long catalogVersion, List<Alias> aliases) {
         }
     }
 
+    /** An alias through which documents were chosen, with its filter and other options as the sender knew them. It need not take writes. */
+    public record View(String name, String options) {
+        /** The index must have that alias. */
+        public static View of(IndexMetadata index, String name) {
+            // The node that took the alias from a client may hold its numbers in other types than those that read it
+            // back.
+            return new View(
+                    name, Json.parse(Json.toBytes(index.aliases().path(name))).toString());
+        }
+
+        private boolean shows(IndexMetadata index) {
+            return index.aliases().has(name) && equals(of(index, name));
+        }
+    }
+
     /** Why the catalog, which must have that index, forbids the batch, or null. An alias comes first, as it may lead on to an index that takes writes. */
     public @Nullable SluiceException refusalBy(Catalog catalog, String indexUuid) {
         IndexMetadata index = Objects.requireNonNull(catalog.byUuid(indexUuid));
         for (Alias alias : aliases) {
-            if (!alias.leadsTo(index, catalog)) {
-                return new SluiceException(
-                        429,
-                        ALIAS_CHANGED,
-                        "the alias [" + alias.name() + "] changed while this item or an earlier one was on its way");
-            }
+            if (!alias.leadsTo(index, catalog)) return changed(alias.name());
+        }
+        for (View view : views) {
+            if (!view.shows(index)) return changed(view.name());
         }
         return index.writeRefusal();
     }
 
+    private static SluiceException changed(String alias) {
+        return new SluiceException(
+                429,
+                ALIAS_CHANGED,
+                "the alias [" + alias + "] changed while this item or an earlier one was on its way");
+    }
+
     static Addressing readFrom(Decoder in) {
-        return new Addressing(in.number(), in.list(_ -> new Alias(in.string(), in.optional(Decoder::string))));
+        return new Addressing(
+                in.number(),
+                in.list(_ -> new Alias(in.string(), in.optional(Decoder::string))),
+                in.list(_ -> new View(in.string(), in.string())));
     }
 
     void writeTo(Encoder out) {
         out.number(catalogVersion)
                 .list(
                         aliases,
-                        (alias, _) -> out.string(alias.name()).optional(alias.routing(), (key, _) -> out.string(key)));
+                        (alias, _) -> out.string(alias.name()).optional(alias.routing(), (key, _) -> out.string(key)))
+                .list(views, (view, _) -> out.string(view.name()).string(view.options()));
     }
 }

@@ -37,6 +37,7 @@ final class Share {
 
     private final Services router;
     private final List<Item> items;
+    private final List<Addressing.View> views;
     private final Outcome[] outcomes;
     private final Duration hold;
     private final MemoryClaim memory;
@@ -45,10 +46,17 @@ final class Share {
     private long outcomeBytes;
     private long maxSeqNo = -1;
 
-    Share(Services router, List<Item> items, Outcome[] outcomes, Duration hold, MemoryClaim memory) {
+    Share(
+            Services router,
+            List<Item> items,
+            List<Addressing.View> views,
+            Outcome[] outcomes,
+            Duration hold,
+            MemoryClaim memory) {
         this.router = router;
         this.memory = memory;
         this.items = items;
+        this.views = views;
         this.outcomes = outcomes;
         this.hold = hold;
     }
@@ -122,7 +130,7 @@ final class Share {
             Item item = items.get(position);
             if (item.alias() != null) aliases.add(Addressing.Alias.of(item.index(), item.alias()));
         }
-        return new Addressing(router.catalog().current().version(), List.copyOf(aliases));
+        return new Addressing(router.catalog().current().version(), List.copyOf(aliases), views);
     }
 
     private List<Operation> nextBatch() {

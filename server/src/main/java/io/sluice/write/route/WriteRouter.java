@@ -96,10 +96,16 @@ public final class WriteRouter implements AutoCloseable {
 
     /** As below, for a caller that has not counted the items' memory. It fails, with a 429, only if none was sent. */
     public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold) {
+        return execute(items, List.of(), refresh, hold);
+    }
+
+    /** As above, for writes to documents of one index that were chosen through its aliases. They are misdirected once one has changed. */
+    public CompletableFuture<Results> execute(
+            List<Item> items, List<Addressing.View> views, Refresh refresh, Duration hold) {
         try (MemoryClaim memory = budget.open()) {
             if (memory.tryAdd(items.stream()
                     .mapToLong(item -> item.operation().costBytes())
-                    .sum())) return execute(items, refresh, hold, memory);
+                    .sum())) return execute(items, views, refresh, hold, memory);
             rejected.add(items.size());
             return CompletableFuture.failedFuture(memory.refusal());
         }
@@ -113,10 +119,15 @@ public final class WriteRouter implements AutoCloseable {
      * @param memory counts the items already, and is given their outcomes. Items for which it has no room get a 429.
      */
     public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold, MemoryClaim memory) {
+        return execute(items, List.of(), refresh, hold, memory);
+    }
+
+    private CompletableFuture<Results> execute(
+            List<Item> items, List<Addressing.View> views, Refresh refresh, Duration hold, MemoryClaim memory) {
         Outcome[] outcomes = new Outcome[items.size()];
         Map<ShardId, Share> shares = new LinkedHashMap<>();
         for (int i = 0; i < items.size(); i++) {
-            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(services, items, outcomes, hold, memory))
+            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(services, items, views, outcomes, hold, memory))
                     .add(i);
         }
         List<Delivery> first = new ArrayList<>(shares.size());

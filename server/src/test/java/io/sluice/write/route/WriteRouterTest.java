@@ -27,6 +27,7 @@ import io.sluice.write.FakeCatalog;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.Addressing;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -337,6 +338,30 @@ class WriteRouterTest {
                 .outcomes()
                 .getFirst();
         for (String options : List.of("{}", "{'shop':{'is_write_index':false}}", "{'shop':{'index_routing':'7'}}")) {
+            ObjectNode aliases =
+                    (ObjectNode) Json.parse(options.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+            catalog.update(current -> current.with(aliased.withAliases(aliases)))
+                    .join();
+            assertThat(outcome.get()).as(options).matches(WriteRouter::isMisdirected);
+        }
+        assertThat(link.records).isEmpty();
+        catalog.update(current -> current.with(aliased)).join();
+        assertThat(outcome.get()).isInstanceOf(Outcome.Written.class);
+    }
+
+    @Test
+    void aWriteToWhatAnAliasShowedIsSentBackOnceThatHasChanged() {
+        IndexMetadata aliased = catalog.index()
+                .withAliases(Json.object().set("shop", Json.object().put("is_write_index", false)));
+        Supplier<Outcome> outcome = () -> router.execute(
+                        List.of(WriteRouter.Item.of(aliased, index("x", "{}"))),
+                        List.of(Addressing.View.of(aliased, "shop")),
+                        Refresh.NO,
+                        WriteRouter.MAX_WAIT)
+                .join()
+                .outcomes()
+                .getFirst();
+        for (String options : List.of("{}", "{'shop':{'is_write_index':false,'filter':{'match_none':{}}}}")) {
             ObjectNode aliases =
                     (ObjectNode) Json.parse(options.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
             catalog.update(current -> current.with(aliased.withAliases(aliases)))

@@ -156,10 +156,10 @@ public record AliasChanges(List<Action> actions) {
     }
 
     /**
-     * The indices to which some alias may no longer pass the writes that it did. An action that changes nothing counts widely, since it
-     * may repeat a request that was not acknowledged.
+     * The indices that an earlier try of this request may have {@linkplain Narrowing narrowed}. An action that changes nothing may
+     * repeat one that was not acknowledged, and what that changed is no longer known, so it counts widely.
      */
-    List<IndexMetadata> narrowed(Catalog before) {
+    List<IndexMetadata> repeated(Catalog before) {
         boolean repeated = actions.stream()
                 .anyMatch(action -> action instanceof Add add
                         && add.aliases().stream().anyMatch(alias -> isInPlace(before, alias, add)));
@@ -168,17 +168,13 @@ public record AliasChanges(List<Action> actions) {
         for (Action action : actions) {
             Stream<IndexMetadata> indices = switch (action) {
                 case Add add ->
-                    add.aliases().stream()
-                            .flatMap(alias -> repeated
-                                    ? before.byAlias(alias).stream()
-                                    : Stream.ofNullable(before.writeIndexOf(alias)));
+                    repeated ? add.aliases().stream().flatMap(alias -> before.byAlias(alias).stream()) : Stream.empty();
                 case Remove remove -> {
                     List<IndexMetadata> named = draft.indices(remove.indices());
-                    List<IndexMetadata> losing = named.stream()
-                            .filter(index ->
-                                    !draft.matching(index, remove.patterns()).isEmpty())
-                            .toList();
-                    yield (losing.isEmpty() || repeated ? named : losing).stream();
+                    boolean findsNothing = named.stream()
+                            .allMatch(index ->
+                                    draft.matching(index, remove.patterns()).isEmpty());
+                    yield findsNothing || repeated ? named.stream() : Stream.empty();
                 }
                 case RemoveIndex _, Keep _ -> Stream.empty();
             };

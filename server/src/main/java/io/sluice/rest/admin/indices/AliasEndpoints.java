@@ -76,7 +76,7 @@ public final class AliasEndpoints {
     }
 
     private CompletableFuture<RestResponse> edit(RestRequest request, AliasChanges changes) {
-        return editor.edit(request, changes::apply, changes::narrowed);
+        return editor.edit(request, new Narrowing(changes::apply, changes::repeated));
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {

@@ -13,15 +13,12 @@ import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Stores an operator's change to the catalog, and sees to it that indices which the change removes stop taking writes. */
@@ -45,11 +42,6 @@ public final class CatalogEditor {
         Stored ignoringAbsent() {
             return new Stored(new CatalogService.Change(change.acknowledged()), narrowed);
         }
-    }
-
-    /** Picks, from the catalog before a change, the indices to which the change forbids some writes. */
-    interface Narrowing extends Function<Catalog, List<IndexMetadata>> {
-        Narrowing NONE = _ -> List.of();
     }
 
     public CatalogEditor(CatalogService catalogs, WriteRouter writes) {
@@ -76,11 +68,11 @@ public final class CatalogEditor {
     }
 
     CompletableFuture<RestResponse> edit(RestRequest request, UnaryOperator<Catalog> change) {
-        return edit(request, change, Narrowing.NONE);
+        return edit(request, new Narrowing(change));
     }
 
     /** Answers with {@link #acknowledgment}. */
-    CompletableFuture<RestResponse> edit(RestRequest request, UnaryOperator<Catalog> change, Narrowing narrowing) {
+    CompletableFuture<RestResponse> edit(RestRequest request, Narrowing change) {
         Duration timeout = timeout(request);
         List<ShardId> removed = new CopyOnWriteArrayList<>();
         UnaryOperator<Catalog> notingRemovals = before -> {
@@ -92,20 +84,20 @@ public final class CatalogEditor {
                     .toList());
             return after;
         };
-        return store(notingRemovals, narrowing, storeTimeout(request))
-                .thenCompose(stored ->
-                        retire(removed, timeout).thenCombine(acknowledgment(stored, timeout), Boolean::logicalAnd))
+        return update(notingRemovals, storeTimeout(request))
+                .thenCompose(stored -> retire(removed, timeout)
+                        .thenCombine(
+                                acknowledgment(new Stored(stored, change.indices()), timeout), Boolean::logicalAnd))
                 .thenApply(acknowledged -> RestResponse.ok(Json.object().put("acknowledged", acknowledged)));
     }
 
-    CompletableFuture<Stored> store(UnaryOperator<Catalog> change, Narrowing narrowing, Duration timeout) {
-        AtomicReference<List<IndexMetadata>> narrowed = new AtomicReference<>(List.of());
-        return catalogs.update(before -> {
-                    Catalog after = change.apply(before);
-                    narrowed.set(narrowing.apply(before));
-                    return after;
-                })
-                .thenApply(stored -> new Stored(stored, Objects.requireNonNull(narrowed.get())))
+    CompletableFuture<Stored> store(Narrowing change, Duration timeout) {
+        return update(change, timeout).thenApply(stored -> new Stored(stored, change.indices()));
+    }
+
+    private CompletableFuture<CatalogService.Change> update(UnaryOperator<Catalog> change, Duration timeout) {
+        return catalogs.update(change)
+                .copy()
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
                     Throwable cause = Failures.unwrap(failure);

@@ -205,9 +205,11 @@ public final class IndexEndpoints {
         boolean namesBlock = changes.values().keySet().stream().anyMatch(name -> name.startsWith("blocks."));
         return editor.edit(
                 request,
-                catalog -> CatalogEditor.changeEach(catalog, expression.indices(catalog), change),
-                catalog -> expression.indices(catalog).stream()
-                        .filter(index -> namesBlock && change.apply(index).writeRefusal() != null)
-                        .toList());
+                new Narrowing(
+                        catalog -> CatalogEditor.changeEach(catalog, expression.indices(catalog), change),
+                        catalog -> expression.indices(catalog).stream()
+                                .filter(index ->
+                                        namesBlock && change.apply(index).writeRefusal() != null)
+                                .toList()));
     }
 }

@@ -62,7 +62,7 @@ public final class IndexLifecycle implements IndexCreator {
         int needed = neededCopies(activeCopies, index);
         Predicate<ClusterHealth> enough =
                 now -> now.indices().size() == 1 && now.shards().allMatch(shard -> shard.active() >= needed);
-        return editor.store(catalog -> add(catalog, index, aliases), aliases::narrowed, storeTimeout)
+        return editor.store(new Narrowing(catalog -> add(catalog, index, aliases)), storeTimeout)
                 .thenCompose(stored -> {
                     CompletableFuture<Boolean> acknowledged = editor.acknowledgment(
                             aliases.actions().isEmpty() ? stored.ignoringAbsent() : stored, timeout);

@@ -59,8 +59,7 @@ public final class OpenCloseEndpoints {
                 .allMatch(shard -> shard.active()
                         >= needed.getOrDefault(shard.primary().index().name(), 0));
         return editor.store(
-                        change,
-                        close ? expression::indices : CatalogEditor.Narrowing.NONE,
+                        close ? new Narrowing(change, expression::indices) : new Narrowing(change),
                         CatalogEditor.storeTimeout(request))
                 .thenCompose(stored -> health.await(IndexExpression.EVERYTHING, enough, timeout)
                         .thenCombine(editor.acknowledgment(stored, timeout), (last, acknowledged) -> {

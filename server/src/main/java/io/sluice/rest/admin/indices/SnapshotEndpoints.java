@@ -22,12 +22,12 @@ import io.sluice.security.Role;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The {@code _snapshot} API, with the one repository that there is: the cluster's own bucket. */
@@ -148,16 +148,18 @@ public record SnapshotEndpoints(
         String name = request.required("snapshot");
         RestoreRequest restore = new RestoreRequest(request.json());
         boolean waits = request.flag("wait_for_completion", false);
+        Duration timeout = CatalogEditor.timeout(request);
         return resolver.latest()
-                .thenCompose(catalog -> restore(restorable(catalog, name), restore))
+                .thenCompose(catalog -> restore(restorable(catalog, name), restore, timeout))
                 .thenCompose(
                         indices -> waits ? awaitCopies(name, indices) : CompletableFuture.completedFuture(accepted()));
     }
 
-    private CompletableFuture<List<IndexMetadata>> restore(SnapshotEntry entry, RestoreRequest restore) {
+    private CompletableFuture<List<IndexMetadata>> restore(
+            SnapshotEntry entry, RestoreRequest restore, Duration timeout) {
         return snapshots.read(entry).thenCompose(content -> {
             List<Snapshots.Restored> indices = restore.choose(content, System.currentTimeMillis());
-            UnaryOperator<Catalog> add = catalog -> {
+            Narrowing add = new Narrowing(catalog -> {
                 Catalog next = catalog;
                 for (Snapshots.Restored restored : indices) {
                     String name = restored.index().name();
@@ -171,11 +173,29 @@ public record SnapshotEndpoints(
                     next = lifecycle.add(next, restored.index(), AliasChanges.forRestored(restored.index()));
                 }
                 return next;
-            };
+            });
+            List<IndexMetadata> added =
+                    indices.stream().map(Snapshots.Restored::index).toList();
             return snapshots
                     .restore(entry, indices, add)
-                    .thenApply(
-                            _ -> indices.stream().map(Snapshots.Restored::index).toList());
+                    .thenCompose(
+                            change -> awaitAliases(added, new CatalogEditor.Stored(change, add.indices()), timeout));
+        });
+    }
+
+    /** A restored alias may have meant something else until now. The answer has no [acknowledged], so only its status can tell. */
+    private CompletableFuture<List<IndexMetadata>> awaitAliases(
+            List<IndexMetadata> added, CatalogEditor.Stored stored, Duration timeout) {
+        if (added.stream().allMatch(index -> index.aliases().isEmpty()))
+            return CompletableFuture.completedFuture(added);
+        return editor.acknowledgment(stored, timeout).thenApply(acknowledged -> {
+            if (acknowledged) return added;
+            throw new SluiceException(
+                    503,
+                    "snapshot_restore_exception",
+                    "the restore goes on, but a node or primary has not confirmed its aliases in " + timeout.toMillis()
+                            + " ms, and may still use them as they were. Do not send it again, but put the aliases of "
+                            + added.stream().map(IndexMetadata::name).toList() + " again until that is acknowledged.");
         });
     }
 

@@ -28,6 +28,12 @@ final class AliasChangesTest {
         return AliasChanges.parse(body, WildcardDeletes.REFUSED);
     }
 
+    private static List<IndexMetadata> narrowed(AliasChanges changes, Catalog before) {
+        Narrowing narrowing = new Narrowing(changes::apply, changes::repeated);
+        var _ = narrowing.apply(before);
+        return narrowing.indices();
+    }
+
     @Test
     @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void anAliasForEachSellerIsAddedAndRemovedInOnePass() {
@@ -42,9 +48,9 @@ final class AliasChangesTest {
     @Test
     void onlyAnAliasThatTookWritesNarrowsItsIndex() {
         AliasChanges add = actions("add", 1, _ -> "shop");
-        assertThat(add.narrowed(plain)).isEmpty();
-        assertThat(add.narrowed(add.apply(plain))).map(IndexMetadata::name).containsExactly("items");
-        assertThat(actions("remove", 1, _ -> "s*").narrowed(add.apply(plain)))
+        assertThat(narrowed(add, plain)).isEmpty();
+        assertThat(narrowed(add, add.apply(plain))).map(IndexMetadata::name).containsExactly("items");
+        assertThat(narrowed(actions("remove", 1, _ -> "s*"), add.apply(plain)))
                 .map(IndexMetadata::name)
                 .containsExactly("items");
     }
@@ -58,11 +64,24 @@ final class AliasChangesTest {
                 "{'remove':{'index':'*','alias':'shop'}},{'add':{'index':'next','alias':'shop'}}")) {
             byte[] body = ("{'actions':[" + actions + "]}").replace('\'', '"').getBytes(StandardCharsets.UTF_8);
             AliasChanges swap = AliasChanges.parse((ObjectNode) Json.parse(body), WildcardDeletes.REFUSED);
-            assertThat(swap.narrowed(before)).map(IndexMetadata::name).containsExactly("items");
-            assertThat(swap.narrowed(swap.apply(before)))
+            assertThat(narrowed(swap, before)).map(IndexMetadata::name).containsExactly("items");
+            assertThat(narrowed(swap, swap.apply(before)))
                     .as(actions)
                     .map(IndexMetadata::name)
                     .contains("items");
         }
+    }
+
+    @Test
+    void anAliasThatTakesNoWritesNarrowsItsIndexWhenItsFilterChanges() {
+        Catalog before = plain.with(plain.indices()
+                .get("items")
+                .withAliases(Json.object().set("shop", Json.object().put("is_write_index", false))));
+        byte[] body = """
+            {"actions": [{"add": {"index": "items", "alias": "shop", "filter": {"match_none": {}}}}]}""".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(narrowed(AliasChanges.parse((ObjectNode) Json.parse(body), WildcardDeletes.REFUSED), before))
+                .map(IndexMetadata::name)
+                .containsExactly("items");
     }
 }
