@@ -18,7 +18,7 @@ The list is at the end and is found from there, so slots without it decode as be
 **Two traps.** A seal that is damaged, or read wrongly once, would be stepped over, and the log would get a second end that later takeovers disagree about. So an object of the seal's
 length is the seal if either its body or its checksum is whole. And an object cut to nothing answers a ranged read with 416, which was retried for ever as a refusal.
 
-**Not built:** an order to go on without the slot. It would reuse sequence numbers that clients have seen, and is a change to the protocol.
+An order to go on without the slot [came later](bugs/damaged-slot-no-way-out.md).
 
 ## Waits that a store holds up
 

@@ -11,7 +11,7 @@ proves it of those eight or more before it, and a seal of all before it. A slot 
 health names the key, and a backup can be put back. A slot that vanishes from a range that is already sealed used to be taken for cleanup and retried in silence; it gets the marker if the owner record is unchanged. `verify` uses the same proof.
 
 What remains: if no surviving slot was sent after the lost one was stored, the bucket is byte for byte what a crash before that slot's acknowledgment leaves, so no reader can tell them apart. That is the loss of a log's last slots, or of one that only slots in flight with it follow.
-Closing that takes a second object for each acknowledgment. A gap is also missed if the listing fails, is stale or takes over 2 s, and the gap reaches the end of the reads ahead. Waiting for the listing would let a store that refuses listings stop every failover.
+[Witnesses](lost-last-slot.md) now cover that. A gap is also missed if the listing fails, is stale or takes over 2 s, and the gap reaches the end of the reads ahead. Waiting for the listing would let a store that refuses listings stop every failover.
 
 **Cost.** A listing for each writer that is sealed, beside the first reads. A number in each slot, in format 3.
 

@@ -8,8 +8,11 @@
 
 **Fix.** A takeover that finds no record asks whether the shard has had one: the controller's order names a term, or a listing shows objects under the shard. If so, and a second read finds none either, it fails, writes nothing, and health names the key. Deleting the index still works. `verify` requires a record of each shard that has objects.
 
-What remains: after a restart of the whole cluster, a shard whose files are all still in packs, or a store that refuses listings. Finding that would take a read of every head that ever existed, for each new shard.
+That still missed a shard whose files are all in packs, or any on a store that refuses listings, once no controller knew its term. Reading every head for each new shard would cost a large cluster thousands of requests for one index.
+So only a node that cannot tell the shard is new does it: the index is older than its process, or it has seen another order for the shard. It reads the heads of the writers that have packs, and waits for listings that fail.
 
-**Cost.** One listing for each new shard.
+What remains needs the lost record, a controller that knows no term, and a third fault: listings that are out of date, or a node that was running when the index was created and missed every layout with its first primary.
 
-**Test.** `FailedPrimaryTest.aShardWhoseOwnerRecordIsLostDoesNotStartEmpty`.
+**Cost.** One listing for each new shard. One whose first order came to nothing also costs a listing of `writers/` and a read of each live head.
+
+**Test.** `FailedPrimaryTest.aShardWhoseOwnerRecordIsLostDoesNotStartEmpty` and `aLostOwnerRecordIsNoticedWhileAllFilesAreInPacks`.

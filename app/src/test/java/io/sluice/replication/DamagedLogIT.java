@@ -91,6 +91,47 @@ final class DamagedLogIT {
         cluster.awaitGreen();
     }
 
+    @Test
+    void lostLastSlotsAreKnownFromTheWritersDisk() {
+        String next = slot.replaceFirst("\\d+$", "") + (Long.parseLong(slot.replaceFirst(".*/", "")) + 1);
+        store.delete(List.of(slot, next)).join();
+        cluster.start(NODE);
+        assertStopped("hit");
+    }
+
+    @Test
+    void anOperatorCanGiveUpASlotForOneShardAtATime() {
+        overwrite(new byte[0]);
+        cluster.start(NODE);
+        assertServes("busy", 2);
+        assertStopped("hit");
+
+        assertThat(reroute(stale("hit", false)).status()).isEqualTo(400);
+        assertThat(reroute(stale("hit", true) + "," + stale("busy", true)).status())
+                .isEqualTo(400);
+        assertThat(reroute(stale("idle", true))
+                        .ok()
+                        .at("/given_up/0/log_slots/0")
+                        .asText())
+                .isEqualTo(slot);
+        assertServes("idle", 1);
+        assertStopped("hit");
+
+        reroute(stale("hit", true)).ok();
+        assertServes("hit", 1);
+        cluster.awaitGreen();
+        assertThat(reroute(stale("hit", true)).status()).isEqualTo(400);
+    }
+
+    private static String stale(String index, boolean consent) {
+        return "{\"allocate_stale_primary\": {\"index\": \"" + index + "\", \"shard\": 0, \"accept_data_loss\": "
+                + consent + "}}";
+    }
+
+    private TestCluster.Response reroute(String commands) {
+        return cluster.call("POST", "/_cluster/reroute", "{\"commands\": [" + commands + "]}");
+    }
+
     private void overwrite(byte[] bytes) {
         store.put(slot, BlobStore.Body.of(bytes), BlobStore.Condition.NONE).join();
     }

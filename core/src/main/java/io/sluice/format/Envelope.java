@@ -20,7 +20,8 @@ public enum Envelope {
     BUNDLE('B'),
     SNAPSHOT('S'),
     BORROWED('R'),
-    ROLL('N');
+    ROLL('N'),
+    LOG_LENGTHS('W');
 
     private static final int HEADER_BYTES = 4;
 

@@ -19,10 +19,19 @@ public record Owner(long term, String writer, Base base) {
      * @param checkpoint null if nothing was ever published
      * @param log the slots to replay on top of the checkpoint, or null after a release
      * @param copies as in that checkpoint's head entry, and so is {@code leaving}
+     * @param givenUp the keys of damaged slots that an operator has told the replay to do without
      */
     public record Base(
-            @Nullable Pointer checkpoint, @Nullable LogRange log, List<String> copies, List<String> leaving) {
+            @Nullable Pointer checkpoint,
+            @Nullable LogRange log,
+            List<String> copies,
+            List<String> leaving,
+            List<String> givenUp) {
         public static final Base EMPTY = new Base(null, null, List.of(), List.of());
+
+        public Base(@Nullable Pointer checkpoint, @Nullable LogRange log, List<String> copies, List<String> leaving) {
+            this(checkpoint, log, copies, leaving, List.of());
+        }
 
         public static Base of(Head.Entry entry, @Nullable LogRange log) {
             return new Base(entry.checkpoint(), log, entry.copies(), entry.leaving());
@@ -44,13 +53,20 @@ public record Owner(long term, String writer, Base base) {
         return writer.equals(TOMBSTONE);
     }
 
+    public Owner givingUp(List<String> slots) {
+        return new Owner(term, writer, new Base(base.checkpoint, base.log, base.copies, base.leaving, slots));
+    }
+
     public byte[] encode() {
-        return Envelope.OWNER.wrap(out -> out.number(term)
-                .string(writer)
-                .optional(base.checkpoint, Pointer::writeTo)
-                .optional(base.log, LogRange::writeTo)
-                .strings(base.copies)
-                .strings(base.leaving));
+        return Envelope.OWNER.wrap(out -> {
+            out.number(term)
+                    .string(writer)
+                    .optional(base.checkpoint, Pointer::writeTo)
+                    .optional(base.log, LogRange::writeTo)
+                    .strings(base.copies)
+                    .strings(base.leaving);
+            if (!base.givenUp.isEmpty()) out.strings(base.givenUp);
+        });
     }
 
     public static Owner decode(byte[] bytes) {
@@ -58,6 +74,11 @@ public record Owner(long term, String writer, Base base) {
         return new Owner(
                 in.number(),
                 in.string(),
-                new Base(in.optional(Pointer::readFrom), in.optional(LogRange::readFrom), in.strings(), in.strings()));
+                new Base(
+                        in.optional(Pointer::readFrom),
+                        in.optional(LogRange::readFrom),
+                        in.strings(),
+                        in.strings(),
+                        in.remaining() == 0 ? List.of() : in.strings()));
     }
 }

@@ -39,6 +39,7 @@ final class PrimaryRole implements Takeover.Order {
     private final Takeover takeover;
     private final Supplier<Writer> writers;
     private final DamagedShards damaged;
+    private final boolean first;
     private final Changes layouts;
     private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
     private long highestTerm;
@@ -51,7 +52,9 @@ final class PrimaryRole implements Takeover.Order {
             Follower follower,
             Takeover takeover,
             Supplier<Writer> writers,
-            DamagedShards damaged) {
+            DamagedShards damaged,
+            boolean first) {
+        this.first = first;
         this.damaged = damaged;
         this.node = node;
         this.shard = shard;
@@ -118,6 +121,11 @@ final class PrimaryRole implements Takeover.Order {
     public long knownTerm() {
         Layout.Assignment order = order();
         return Math.max(highestTerm, order == null ? 0 : order.replacesTerm());
+    }
+
+    @Override
+    public boolean isFirst() {
+        return first;
     }
 
     @Override

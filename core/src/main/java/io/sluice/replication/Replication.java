@@ -11,8 +11,11 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.Writer;
 import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Takeover;
+import io.sluice.replication.takeover.Witnesses;
 import io.sluice.snapshot.PinnedShard;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -25,9 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class Replication {
     private final NodeContext node;
     private final Follower follower;
+    private final Witnesses witnesses;
     private final Takeover takeover;
     private final DamagedShards damaged;
     private final SortedMap<ShardId, PrimaryRole> roles = new TreeMap<>();
+
+    /** The shards for which this process has seen a primary named. */
+    private final Set<ShardId> everLed = new HashSet<>();
+
     private @Nullable CompletableFuture<Writer> writer;
     private WriterFigures earlierWriters = WriterFigures.NONE;
 
@@ -35,10 +43,12 @@ public final class Replication {
         this.node = node;
         this.damaged = new DamagedShards(node);
         this.follower = new Follower(node, this::onSealed);
-        this.takeover = new Takeover(node.fibers(), node.bucket(), node.logBytes());
+        this.witnesses = new Witnesses(node);
+        this.takeover = new Takeover(node.fibers(), node.bucket(), node.logBytes(), witnesses::ask);
     }
 
     public void start() {
+        witnesses.start();
         follower.start();
         node.transport()
                 .register(
@@ -76,6 +86,11 @@ public final class Replication {
         return damaged.causes(this::copies);
     }
 
+    /** As {@link Witnesses#ask}. */
+    public long witnessedSlots(String ofWriter) {
+        return witnesses.ask(ofWriter);
+    }
+
     /** Why some primaries here have been refusing writes, or null. */
     public @Nullable String writeRefusal() {
         Writer running = runningWriter();
@@ -110,7 +125,9 @@ public final class Replication {
             boolean primary = node.name().equals(assignment.primary());
             if (primary || assignment.replicas().contains(node.name())) copies.add(shard);
             if (primary && !roles.containsKey(shard)) startRole(shard);
+            if (assignment.primary() != null) everLed.add(shard);
         });
+        if (!layout.shards().isEmpty()) everLed.retainAll(layout.shards().keySet());
         follower.keep(copies);
         roles.values().forEach(PrimaryRole::onLayout);
         Writer running = runningWriter();
@@ -118,7 +135,8 @@ public final class Replication {
     }
 
     private void startRole(ShardId shard) {
-        PrimaryRole role = new PrimaryRole(node, shard, follower, takeover, this::writer, damaged);
+        boolean first = !everLed.contains(shard) && !node.host().existedAtStart(shard);
+        PrimaryRole role = new PrimaryRole(node, shard, follower, takeover, this::writer, damaged, first);
         roles.put(shard, role);
         node.fibers().start(() -> {
             role.run();
@@ -132,7 +150,7 @@ public final class Replication {
     private Writer writer() {
         if (writer == null || (writer.isDone() && runningWriter() == null)) {
             earlierWriters = writerFigures();
-            writer = node.fibers().supply(() -> Writer.create(node, follower::onPublishedHere));
+            writer = node.fibers().supply(() -> Writer.create(node, witnesses, follower::onPublishedHere));
         }
         return node.fibers().await(writer);
     }

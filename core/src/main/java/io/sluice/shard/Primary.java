@@ -11,6 +11,9 @@ public interface Primary {
      */
     void replay(List<byte[]> records) throws IOException;
 
+    /** Comes between two calls of {@link #replay} if an operator has given up records there, so that a gap is no error. */
+    default void allowGap() {}
+
     /** Called once the term's first checkpoint is published. It does not block. */
     void start();
 

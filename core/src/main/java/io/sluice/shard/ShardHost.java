@@ -22,6 +22,19 @@ public interface ShardHost {
     /** Whether the shard's index is known to be deleted, which is final. It does not block. */
     boolean isDeleted(ShardId shard);
 
+    /** Whether the shard's index is older than this process. It does not block. */
+    default boolean existedAtStart(ShardId shard) {
+        return false;
+    }
+
+    /** Keeps a few bytes for the next run of this node, as well as it can without waiting for the disk. */
+    default void saveLogLengths(byte[] notes) throws IOException {}
+
+    /** Empty if there are none. They may be damaged. */
+    default byte[] loadLogLengths() throws IOException {
+        return new byte[0];
+    }
+
     /** The index's refresh interval in milliseconds, or -1 for the longest allowed. It does not block. */
     long refreshIntervalMillis(ShardId shard);
 }

@@ -36,7 +36,7 @@ public final class SimBucket {
     private @Nullable Observer observer;
     private long ids;
 
-    void observe(Observer next) {
+    void observe(@Nullable Observer next) {
         observer = next;
     }
 

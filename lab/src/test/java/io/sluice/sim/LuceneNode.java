@@ -125,7 +125,11 @@ final class LuceneNode implements Machine {
             BucketCatalog stored = new BucketCatalog(fibers, bucket);
             Transport transport = site.network().connect(name, fibers);
             catalog = new SharedCatalog(
-                    fibers, stored, transport, this::audience, new Retirement(fibers, bucket)::retire);
+                    fibers,
+                    stored,
+                    transport,
+                    this::audience,
+                    new Retirement(fibers, bucket, writer -> replication.witnessedSlots(writer))::retire);
             MemoryBudget memory = new MemoryBudget(256 << 20);
             primaries = new Primaries(catalog, new Schemas(catalog), view, transport, scheduler, memory);
             resources = new IndexResources(scheduler.threads("index"));

@@ -16,11 +16,13 @@ import io.sluice.write.primary.Primaries;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gives replication its Lucene shards. */
@@ -31,6 +33,7 @@ final class LuceneHost implements ShardHost {
     private final ShardDisk disk;
     private final IndexResources resources;
     private final CatalogService catalog;
+    private final Set<String> indicesAtStart;
     private final Primaries primaries;
     private final Consumer<ShardId> onDamage;
     private final Map<ShardId, Object> folderLocks = new ConcurrentHashMap<>();
@@ -45,6 +48,9 @@ final class LuceneHost implements ShardHost {
         this.disk = disk;
         this.resources = resources;
         this.catalog = catalog;
+        this.indicesAtStart = catalog.current().indices().values().stream()
+                .map(IndexMetadata::uuid)
+                .collect(Collectors.toSet());
         this.primaries = primaries;
         this.onDamage = onDamage;
     }
@@ -86,6 +92,21 @@ final class LuceneHost implements ShardHost {
     @Override
     public boolean isDeleted(ShardId shard) {
         return catalog.current().deleted().contains(shard);
+    }
+
+    @Override
+    public boolean existedAtStart(ShardId shard) {
+        return indicesAtStart.contains(shard.indexUuid());
+    }
+
+    @Override
+    public void saveLogLengths(byte[] notes) throws IOException {
+        disk.saveLogLengths(notes);
+    }
+
+    @Override
+    public byte[] loadLogLengths() throws IOException {
+        return disk.loadLogLengths();
     }
 
     @Override

@@ -32,6 +32,7 @@ import io.sluice.probe.WriteTrials;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Retirement;
+import io.sluice.replication.takeover.SlotWaivers;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestServer;
 import io.sluice.rest.Route;
@@ -147,7 +148,11 @@ final class Node {
         transport =
                 new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security, memory);
         catalog = new SharedCatalog(
-                fibers, storedCatalog, transport, this::audience, new Retirement(fibers, bucket)::retire);
+                fibers,
+                storedCatalog,
+                transport,
+                this::audience,
+                new Retirement(fibers, bucket, this::witnessedSlots)::retire);
         StatusBoard status = new StatusBoard(
                 fibers,
                 bucket,
@@ -198,6 +203,7 @@ final class Node {
                 writes,
                 new TrafficTotals(meters),
                 snapshots,
+                new SlotWaivers(fibers, bucket, context.logBytes()),
                 options.wildcardDeletes ? WildcardDeletes.ALLOWED : WildcardDeletes.REFUSED);
         List<Route> routes = routes(schemas, writes, searches);
 
@@ -284,6 +290,10 @@ final class Node {
                 layout.nodes().keySet().stream().collect(Collectors.partitioningBy(layout::isAlive));
         return new SharedCatalog.Audience(
                 byAlive.getOrDefault(true, List.of()), byAlive.getOrDefault(false, List.of()));
+    }
+
+    private long witnessedSlots(String writer) {
+        return replication.witnessedSlots(writer);
     }
 
     private void onDamage(ShardId shard) {

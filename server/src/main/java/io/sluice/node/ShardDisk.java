@@ -1,8 +1,11 @@
 package io.sluice.node;
 
 import io.sluice.binary.Crc32c;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -67,6 +70,21 @@ final class ShardDisk {
 
     void noteCluster(String uuid) throws IOException {
         if (!uuid.equals(cluster())) Files.writeString(clusterFile, noteOf(uuid));
+    }
+
+    /** In place, since it comes many times a second: a file that is emptied or renamed over is sent to the disk at once. */
+    void saveLogLengths(byte[] notes) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(logLengths().toFile(), "rw")) {
+            file.write(new Encoder().bytes(notes).toBytes());
+        }
+    }
+
+    byte[] loadLogLengths() throws IOException {
+        return Files.exists(logLengths()) ? new Decoder(Files.readAllBytes(logLengths())).bytes() : new byte[0];
+    }
+
+    private Path logLengths() {
+        return shards.resolveSibling("log-lengths");
     }
 
     private static String noteOf(String uuid) {

@@ -57,8 +57,9 @@ final class DeletionDuringTakeoverTest {
 
         deleted = true;
         SimNode.Run asked = other.run();
-        CompletableFuture<Void> retired =
-                asked.fibers.run(() -> new Retirement(asked.fibers, asked.context.bucket()).retire(List.of(DOOMED)));
+        CompletableFuture<Void> retired = asked.fibers.run(
+                () -> new Retirement(asked.fibers, asked.context.bucket(), asked.replication::witnessedSlots)
+                        .retire(List.of(DOOMED)));
         world.runFor(500);
         assignments.remove(DOOMED);
         sendLayout();

@@ -132,6 +132,38 @@ final class FailedPrimaryTest {
         write(BROKEN, second);
     }
 
+    @Test
+    void aLostOwnerRecordIsNoticedWhileAllFilesAreInPacks() {
+        assign(BROKEN, first, 0);
+        world.runFor(3_000);
+        write(BROKEN, first);
+        assertThat(bucket.objects().keySet()).noneMatch(key -> key.startsWith(Keys.segments(BROKEN)));
+        bucket.objects().remove(Keys.owner(BROKEN));
+        assign(BROKEN, second, 0);
+        world.runFor(3_000);
+        assertThat(bucket.objects()).doesNotContainKey(Keys.owner(BROKEN));
+        assertThat(second.run().replication.damagedShards().get(BROKEN)).contains("owner is missing");
+    }
+
+    @Test
+    void theOtherNodeKnowsThatALogHasLostItsLastSlot() {
+        first.setRefreshMillis(-1);
+        assign(BROKEN, first, 0);
+        world.runFor(3_000);
+        write(BROKEN, first);
+        String slot = bucket.objects().keySet().stream()
+                .filter(key -> key.contains("/log/"))
+                .findAny()
+                .orElseThrow();
+        first.run().fibers.kill();
+        // The judge takes a store that keeps its objects for granted.
+        bucket.observe(null);
+        bucket.objects().remove(slot);
+        assign(BROKEN, second, 1);
+        world.runFor(3_000);
+        assertThat(second.run().replication.damagedShards().get(BROKEN)).contains(slot + " is damaged");
+    }
+
     private void write(ShardId shard, SimNode node) {
         CompletableFuture<Void> write =
                 clients.write(shard, node.run().primaries.get(shard));

@@ -220,7 +220,8 @@ final class Simulation {
             started = run;
             run.fibers.start(() -> {
                 Janitor janitor = new Janitor(run.context);
-                Retirement retirement = new Retirement(run.fibers, run.context.bucket());
+                Retirement retirement =
+                        new Retirement(run.fibers, run.context.bucket(), run.replication::witnessedSlots);
                 while (true) {
                     run.fibers.sleep(run.context.cleanupGraceMillis());
                     List<ShardId> unretired = controller.deleted().stream()

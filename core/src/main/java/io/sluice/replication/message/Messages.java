@@ -19,6 +19,14 @@ public final class Messages {
     /** The reply is the id of the node's running writer, or empty. */
     public static final Transport.Action WRITER_ID = new Transport.Action("replication.writer", Transport.Lane.CONTROL);
 
+    /** A writer, and how many slots its log has stored. */
+    public static final Transport.Action SLOTS_STORED =
+            new Transport.Action("replication.stored", Transport.Lane.CONTROL);
+
+    /** A writer. The reply is how many slots the node knows it to have stored. */
+    public static final Transport.Action SLOTS_WITNESSED =
+            new Transport.Action("replication.witnessed", Transport.Lane.CONTROL);
+
     public static final Duration TIMEOUT = Duration.ofSeconds(2);
     public static final byte[] EMPTY = new byte[0];
 

@@ -13,6 +13,7 @@ import io.sluice.format.Manifest;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.Witnesses;
 import io.sluice.runtime.Moment;
 import io.sluice.shard.DeposedException;
 import io.sluice.shard.Primary;
@@ -53,12 +54,12 @@ public final class Writer {
     private volatile boolean running = true;
     private long fencedManifests;
 
-    private Writer(NodeContext node, Stored<Head> head, Listener listener) {
+    private Writer(NodeContext node, Stored<Head> head, Witnesses witnesses, Listener listener) {
         this.node = node;
         this.id = head.value().writer();
         this.phases = new RefreshPhases(node.now(), node.now() + WriterLog.millisToJustAfterBeat(node.fibers()));
         Requests requests = node.bucket().requests(Priority.URGENT, this::running);
-        this.log = new WriterLog(node, id, requests, this::onSealed, this::onLogGrown);
+        this.log = new WriterLog(node, id, requests, witnesses, this::onSealed, this::onLogGrown);
         this.hints = new Hints(node, this, listener);
         this.packer = new Packer(node, this, requests, phases);
         this.publisher = new Publisher(node, this, hints, requests, head);
@@ -66,14 +67,14 @@ public final class Writer {
     }
 
     /** Creates the head first: whoever finds this writer in an owner record must have something to seal. */
-    public static Writer create(NodeContext node, Listener listener) {
+    public static Writer create(NodeContext node, Witnesses witnesses, Listener listener) {
         Head head = Head.empty(Keys.newWriterId(node.name(), node.fibers().random()));
         Requests.Outcome outcome = node.bucket()
                 .requests(Priority.URGENT, () -> true)
                 .write(Keys.head(head.writer()), head.encode(), BlobStore.Condition.ABSENT);
         if (!(outcome instanceof Requests.Outcome.Won won))
             throw new CancellationException("the new head was sealed at once");
-        Writer writer = new Writer(node, new Stored<>(head, won.etag()), listener);
+        Writer writer = new Writer(node, new Stored<>(head, won.etag()), witnesses, listener);
         writer.startFiber(writer.log::run);
         writer.startFiber(writer.packer::run);
         writer.startFiber(writer.publisher::run);
@@ -167,12 +168,16 @@ public final class Writer {
 
     private void replay(Claim claim, Primary primary) {
         long start = node.now();
-        claim.log().replay(items -> {
-            checkRunning();
-            node.fibers()
-                    .perform(() -> primary.replay(
-                            items.stream().map(LogSlot.Item::payload).toList()));
-        });
+        claim.log()
+                .replay(
+                        items -> {
+                            checkRunning();
+                            node.fibers()
+                                    .perform(() -> primary.replay(items.stream()
+                                            .map(LogSlot.Item::payload)
+                                            .toList()));
+                        },
+                        primary::allowGap);
         LOG.info("replayed the log of {} in {} ms", claim.shard(), node.now() - start);
     }
 

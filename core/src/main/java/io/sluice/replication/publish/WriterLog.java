@@ -9,6 +9,7 @@ import io.sluice.format.LogSlot;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.Witnesses;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Fibers;
@@ -69,6 +70,7 @@ final class WriterLog {
     private final String writer;
     private final Requests writes;
     private final Requests reads;
+    private final Witnesses witnesses;
     private final Consumer<String> onSealed;
     private final Runnable onGrown;
     private final Signal wake;
@@ -86,11 +88,18 @@ final class WriterLog {
     private boolean ended;
 
     /** {@code onSealed} is told which object was, and {@code onGrown} runs on whichever thread appends. */
-    WriterLog(NodeContext node, String writer, Requests requests, Consumer<String> onSealed, Runnable onGrown) {
+    WriterLog(
+            NodeContext node,
+            String writer,
+            Requests requests,
+            Witnesses witnesses,
+            Consumer<String> onSealed,
+            Runnable onGrown) {
         this.node = node;
         this.writer = writer;
         this.writes = requests.hedged(new Hedging(0.07));
         this.reads = requests.hedged(new Hedging(0.05));
+        this.witnesses = witnesses;
         this.onSealed = onSealed;
         this.onGrown = onGrown;
         this.wake = new Signal(node.fibers());
@@ -255,6 +264,7 @@ final class WriterLog {
                 confirmedSlots = done.nextNumber();
                 length.onStored(done.bytes);
             }
+            if (!done.items.isEmpty()) witnesses.tell(writer, done.nextNumber());
             done.confirmed.complete(null);
         }
         wake.raise();

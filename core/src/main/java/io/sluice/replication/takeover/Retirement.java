@@ -5,15 +5,17 @@ import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Ends a deleted index's shards for good, by a takeover whose owner is the tombstone. */
 public final class Retirement {
     private final Fibers fibers;
     private final Takeover takeover;
 
-    public Retirement(Fibers fibers, Bucket bucket) {
+    /** The seals that it may set end other shards' logs too, so it needs {@link Witnesses#ask} like any takeover. */
+    public Retirement(Fibers fibers, Bucket bucket, ToLongFunction<String> witnessedSlots) {
         this.fibers = fibers;
-        this.takeover = new Takeover(fibers, bucket, Takeover.LITTLE_MEMORY_BYTES);
+        this.takeover = new Takeover(fibers, bucket, Takeover.LITTLE_MEMORY_BYTES, witnessedSlots);
     }
 
     /** The shards are out of the catalog, so their primaries are releasing them, which spares their writers a seal. */
@@ -25,6 +27,11 @@ public final class Retirement {
             @Override
             public long knownTerm() {
                 return 0;
+            }
+
+            @Override
+            public boolean isFirst() {
+                return false;
             }
 
             @Override

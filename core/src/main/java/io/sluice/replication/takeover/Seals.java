@@ -8,6 +8,7 @@ import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** Deposes a writer: first its head, so that it publishes and trims no more, then its log, so that it acknowledges no more. */
@@ -49,14 +50,16 @@ public final class Seals {
     /**
      * Creates the seal in the first slot that was never stored, or finds it there. A slot that was stored and is gone is marked as
      * lost, so that every later takeover finds the same log. The head is sealed. See {@link LogSurvey} for the memory.
+     *
+     * @param witnessed how many slots {@link Witnesses} know of
      */
-    SealedLog sealLog(Head head, long memoryBytes) {
+    SealedLog sealLog(Head head, long memoryBytes, CompletableFuture<Long> witnessed) {
         String writer = head.writer();
         LaterSlots later = new LaterSlots(fibers, requests, writer);
         return new LogSurvey(fibers, requests, writer, head.logStart(), memoryBytes)
                 .run(Long.MAX_VALUE, (slot, reads) -> {
                     // Cleanup notes the log's end in the head before it deletes a slot.
-                    boolean lost = later.proveStored(slot, reads)
+                    boolean lost = (later.proveStored(slot, reads) || slot < fibers.await(witnessed))
                             && Stored.head(requests, writer).value().logEnd() == Head.LOG_OPEN;
                     return tryFill(writer, slot, lost ? LogSlot.lost() : LogSlot.SEAL.encode());
                 });

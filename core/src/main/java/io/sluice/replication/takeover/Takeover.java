@@ -1,7 +1,6 @@
 package io.sluice.replication.takeover;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Hedging;
@@ -10,7 +9,6 @@ import io.sluice.blob.Requests;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
-import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
@@ -20,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Wins a shard's next term: it ends the present one, by release, forfeit or seals, and then replaces the owner record. */
@@ -27,7 +26,6 @@ public final class Takeover {
     /** Enough for a takeover that replays nothing. */
     static final long LITTLE_MEMORY_BYTES = 64 << 10;
 
-    private static final int LISTING_TRIES = 3;
     private static final long RELEASE_POLL_MILLIS = 500;
 
     /** A release takes a moment. An owner that has not made one by now is not going to. */
@@ -50,6 +48,9 @@ public final class Takeover {
         /** A term that the shard is known to have had, or 0. */
         long knownTerm();
 
+        /** Whether no other order for the shard can have come before, as far as this node can tell. */
+        boolean isFirst();
+
         /** False if the shard is taken only to end it. */
         boolean needsItsData();
     }
@@ -59,6 +60,8 @@ public final class Takeover {
     private final Fibers fibers;
     private final Requests requests;
     private final Seals seals;
+    private final EarlierOwners earlierOwners;
+    private final ToLongFunction<String> witnessedSlots;
     private final long surveyBytes;
     private final SlotBuffer buffer;
 
@@ -68,12 +71,18 @@ public final class Takeover {
     private final Map<String, CompletableFuture<Void>> reading = new HashMap<>();
     private final Map<Owner.LogRange, CompletableFuture<SealedLog>> surveying = new HashMap<>();
 
-    /** However long a log is, reading it takes about {@code memoryBytes}, or its largest slot if that is more. */
-    public Takeover(Fibers fibers, Bucket bucket, long memoryBytes) {
+    /**
+     * However long a log is, reading it takes about {@code memoryBytes}, or its largest slot if that is more.
+     *
+     * @param witnessedSlots as {@link Witnesses#ask}
+     */
+    public Takeover(Fibers fibers, Bucket bucket, long memoryBytes, ToLongFunction<String> witnessedSlots) {
         this.fibers = fibers;
         // A conditional write that was sent is followed until its outcome is known.
         this.requests = bucket.requests(Priority.URGENT, () -> true).hedged(new Hedging(0.2));
         this.seals = new Seals(fibers, requests);
+        this.earlierOwners = new EarlierOwners(fibers, requests);
+        this.witnessedSlots = witnessedSlots;
         this.surveyBytes = memoryBytes / 4;
         this.buffer = new SlotBuffer(fibers, requests, memoryBytes / 2);
     }
@@ -81,7 +90,7 @@ public final class Takeover {
     /** Throws {@link CancellationException} if the order falls. {@code writer} has a head already, or is the tombstone. */
     public Won claim(ShardId shard, Supplier<String> writer, Order order) {
         Stored<Owner> present = Stored.owner(requests, shard);
-        if (present == null && order.needsItsData() && (order.knownTerm() > 0 || hasObjects(shard))) {
+        if (present == null && order.needsItsData() && earlierOwners.exist(shard, order)) {
             // Another node may have been its first owner since that read.
             present = Stored.owner(requests, shard);
             if (present == null)
@@ -118,17 +127,6 @@ public final class Takeover {
         Owner tombstone =
                 new Owner(own.value().term() + 1, Owner.TOMBSTONE, own.value().base());
         requests.write(Keys.owner(shard), tombstone.encode(), own.unchanged());
-    }
-
-    /** A controller that has just started knows no terms. A store that lists nothing must not keep new shards from starting. */
-    private boolean hasObjects(ShardId shard) {
-        try {
-            return !requests.givingUp((_, failures) -> failures >= LISTING_TRIES)
-                    .list(Keys.shard(shard))
-                    .isEmpty();
-        } catch (BlobException _) {
-            return false;
-        }
     }
 
     private record Ending(Owner.Base base, SealedLog log) {
@@ -193,8 +191,9 @@ public final class Takeover {
                 writer,
                 _ -> fibers.supply(() -> {
                     try {
+                        CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(writer));
                         Head head = seals.sealHead(Objects.requireNonNull(seen)).value();
-                        return new Deposed(head, seals.sealLog(head, surveyBytes));
+                        return new Deposed(head, seals.sealLog(head, surveyBytes, witnessed));
                     } finally {
                         deposing.remove(writer);
                     }
@@ -220,11 +219,6 @@ public final class Takeover {
     }
 
     private ShardLog recordsOf(ShardId shard, Ending ending) {
-        Pointer checkpoint = ending.base().checkpoint();
-        return new ShardLog(
-                buffer,
-                ending.log(),
-                shard,
-                checkpoint == null ? 0 : checkpoint.id().term());
+        return new ShardLog(buffer, ending.log(), shard, ending.base());
     }
 }

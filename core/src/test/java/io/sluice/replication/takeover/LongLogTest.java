@@ -163,17 +163,24 @@ final class LongLogTest {
     }
 
     private SealedLog seal() {
-        return fibers.supply(() ->
-                        new Seals(fibers, requests).sealLog(Head.empty(DEAD).seal(Head.LOG_OPEN), MEMORY_BYTES))
+        return fibers.supply(() -> new Seals(fibers, requests)
+                        .sealLog(
+                                Head.empty(DEAD).seal(Head.LOG_OPEN),
+                                MEMORY_BYTES,
+                                CompletableFuture.completedFuture(0L)))
                 .join();
     }
 
     private List<Integer> replay(SealedLog log, int shard, IntConsumer afterSlot) {
         List<Integer> numbers = new ArrayList<>();
-        new ShardLog(buffer, log, new ShardId("u", shard), 1).replay(items -> {
-            items.forEach(item -> numbers.add(ByteBuffer.wrap(item.payload()).getInt()));
-            afterSlot.accept(numbers.getLast());
-        });
+        new ShardLog(buffer, log, new ShardId("u", shard), LostSlotTest.base())
+                .replay(
+                        items -> {
+                            items.forEach(item ->
+                                    numbers.add(ByteBuffer.wrap(item.payload()).getInt()));
+                            afterSlot.accept(numbers.getLast());
+                        },
+                        () -> {});
         return numbers;
     }
 

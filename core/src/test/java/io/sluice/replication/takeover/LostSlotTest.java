@@ -8,16 +8,20 @@ import io.sluice.blob.Bucket;
 import io.sluice.blob.Errand;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.format.Extent;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
+import io.sluice.format.Pointer;
+import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.sim.InstantStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +98,24 @@ final class LostSlotTest {
         assertThat(replay(survey(range, true))).hasSize(6);
     }
 
+    @Test
+    void aWitnessShowsThatTheLastSlotsAreLost() {
+        writeLog(4, slot -> slot);
+        SealedLog log = seal(6);
+        assertThat(log.range().to()).isEqualTo(6);
+        assertThatThrownBy(() -> replay(log)).hasMessageContaining(Keys.log(DEAD, 4) + " is damaged");
+    }
+
+    @Test
+    void onlyTheSlotsThatWereGivenUpAreLeftOut() {
+        writeLog(6, slot -> slot);
+        store.remove(Keys.log(DEAD, 1));
+        store.remove(Keys.log(DEAD, 2));
+        SealedLog log = seal();
+        assertThatThrownBy(() -> replay(log, Keys.log(DEAD, 1))).hasMessageContaining(Keys.log(DEAD, 2));
+        assertThat(replay(log, Keys.log(DEAD, 1), Keys.log(DEAD, 2))).hasSize(4);
+    }
+
     private void writeLog(int slots, LongUnaryOperator storedBelow) {
         store.keys().forEach(store::remove);
         store.set(Keys.head(DEAD), SEALED.encode());
@@ -102,8 +124,19 @@ final class LostSlotTest {
             store.set(Keys.log(DEAD, slot), new LogSlot(false, items, storedBelow.applyAsLong(slot)).encode());
     }
 
+    /** Of a checkpoint in term 1. */
+    static Owner.Base base(String... givenUp) {
+        Pointer checkpoint = new Pointer(new CheckpointId(1, 1), new Extent("pack", 0, 0), 0);
+        return new Owner.Base(checkpoint, null, List.of(), List.of(), List.of(givenUp));
+    }
+
     private SealedLog seal() {
-        return fibers.supply(() -> seals.sealLog(SEALED, MEMORY_BYTES)).join();
+        return seal(0);
+    }
+
+    private SealedLog seal(long witnessed) {
+        return fibers.supply(() -> seals.sealLog(SEALED, MEMORY_BYTES, CompletableFuture.completedFuture(witnessed)))
+                .join();
     }
 
     private SealedLog survey(Owner.LogRange range, boolean needed) {
@@ -111,10 +144,10 @@ final class LostSlotTest {
                 .join();
     }
 
-    private List<LogSlot.Item> replay(SealedLog log) {
+    private List<LogSlot.Item> replay(SealedLog log, String... givenUp) {
         List<LogSlot.Item> items = new ArrayList<>();
-        fibers.run(() -> new ShardLog(new SlotBuffer(fibers, requests, MEMORY_BYTES), log, SHARD, 1)
-                        .replay(items::addAll))
+        fibers.run(() -> new ShardLog(new SlotBuffer(fibers, requests, MEMORY_BYTES), log, SHARD, base(givenUp))
+                        .replay(items::addAll, () -> {}))
                 .join();
         return items;
     }

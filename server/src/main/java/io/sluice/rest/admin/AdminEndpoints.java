@@ -26,6 +26,7 @@ import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
 import io.sluice.rest.admin.indices.WildcardDeletes;
+import io.sluice.shard.LogLoss;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.transport.Transport;
 import io.sluice.write.route.WriteRouter;
@@ -48,6 +49,7 @@ public final class AdminEndpoints {
             WriteRouter writes,
             TrafficTotals traffic,
             Snapshots snapshots,
+            LogLoss logLoss,
             WildcardDeletes wildcards) {
         IndexResolver resolver = new IndexResolver(catalogs);
         CatalogEditor editor = new CatalogEditor(catalogs, writes);
@@ -64,7 +66,7 @@ public final class AdminEndpoints {
                         new OpenCloseEndpoints(editor, health).routes(),
                         new HealthEndpoint(health).routes(),
                         new StatusEndpoints(cluster, health, reports).routes(),
-                        new PlacementEndpoints(resolver, cluster, admin, health).routes(),
+                        new PlacementEndpoints(resolver, cluster, admin, health, logLoss).routes(),
                         new NodeEndpoints(catalogs, cluster, reports).routes(),
                         new CatEndpoints(catalogs, health, reports).routes())
                 .flatMap(List::stream)

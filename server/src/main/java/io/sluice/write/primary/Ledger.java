@@ -19,6 +19,8 @@ final class Ledger {
     private long lastRecord;
     private long maxSeqNo = -1;
     private long mappingVersion;
+    private boolean gapAllowed;
+    private boolean hasGap;
 
     Ledger(@Nullable Snapshot base, long nowMillis) {
         markers = new DeleteMarkers(nowMillis);
@@ -40,10 +42,13 @@ final class Ledger {
     }
 
     void record(LogRecord record, long nowMillis) throws IOException {
-        if (record.number() != lastRecord + 1) {
+        if (gapAllowed && record.number() > lastRecord + 1) {
+            hasGap = true;
+        } else if (record.number() != lastRecord + 1) {
             throw new CorruptDataException(
                     "log record " + record.number() + " follows " + lastRecord + ": some are missing");
         }
+        gapAllowed = false;
         lastRecord = record.number();
         usedMapping(record.mappingVersion());
         receipts.add(record.stamp(), record.receipt(), nowMillis);
@@ -52,6 +57,16 @@ final class Ledger {
             markers.record(document, nowMillis);
             maxSeqNo = document.revision().seqNo();
         }
+    }
+
+    /** The next record may come after some that an operator has given up. */
+    void allowGap() {
+        gapAllowed = true;
+    }
+
+    /** Whether records have been left out since the base. */
+    boolean hasGap() {
+        return hasGap;
     }
 
     void usedMapping(long version) {

@@ -113,6 +113,11 @@ final class PrimaryShard implements Primary {
         maxSeqNo = ledger.maxSeqNo();
     }
 
+    @Override
+    public void allowGap() {
+        ledger.allowGap();
+    }
+
     PrimaryRequests requests() {
         return new PrimaryRequests(this, storage, writer, documents, host.mappings(), link, counts);
     }

@@ -66,7 +66,14 @@ final class Replay {
             Mappings.Versioned mapping = named != null ? named : mappings.require(record.mappingVersion());
             ledger.record(record, nowMillis);
             ledger.usedMapping(mapping.version());
-            for (Logged write : record.written()) steps.add(new Step(write, mapping, named == null));
+            for (Logged write : record.written()) {
+                if (ledger.hasGap() && write.edits() != null) {
+                    apply(steps, documents, memory, budget);
+                    steps.clear();
+                    if (!followsItsDocument(write.document(), documents)) continue;
+                }
+                steps.add(new Step(write, mapping, named == null));
+            }
             // Release 0.1.0 could put 64 MB in one slot, which is too much to take up at once.
             stepBytes += bytes.length;
             if (stepBytes < BYTES_AT_ONCE) continue;
@@ -75,6 +82,15 @@ final class Replay {
             stepBytes = 0;
         }
         apply(steps, documents, memory, budget);
+    }
+
+    /** Edits that were made to a lost version of a document are lost with it. On another they would give one that never was. */
+    private static boolean followsItsDocument(Document amended, ShardDocuments documents) throws IOException {
+        Document present = documents.find(amended.id(), false);
+        if (present != null
+                && present.revision().version() + 1 == amended.revision().version()) return true;
+        LOG.warn("the change to [{}] is given up, since it may build on a write that was", amended.id());
+        return false;
     }
 
     /**

@@ -89,6 +89,27 @@ class AmendingTest {
     }
 
     @Test
+    void afterAGapInTheLogOnlyTheEditsOfSurvivingVersionsAreKept() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
+            rig.write(index("replaced", "{'price':1}"), index("spared", "{'price':1}"));
+            rig.publish();
+            rig.write(index("replaced", "{'sale':1,'price':2}"), index("new", "{'price':2}"));
+            assertThat(amends(rig, update("replaced", "{'sale':3}"))).isTrue();
+            assertThat(amends(rig, update("new", "{'price':3}"))).isTrue();
+            assertThat(amends(rig, update("spared", "{'price':3}"))).isTrue();
+            rig.write(index("later", "{'price':4}"));
+            assertThat(amends(rig, update("later", "{'price':5}"))).isTrue();
+            rig.failOverWithout(1);
+            assertThat(rig.get("replaced")).isEqualTo("v1 s0 t1 {'price':1}");
+            assertThat(rig.get("spared")).isEqualTo("v2 s6 t1 {'price':3}");
+            assertThat(rig.get("later")).isEqualTo("v2 s8 t1 {'price':5}");
+            assertThat(rig.write(index("new", "{}")).getFirst()).startsWith("CREATED");
+            rig.failOver();
+            assertThat(rig.get("new")).isEqualTo("v1 s9 t2 {}");
+        }
+    }
+
+    @Test
     void aNewMappingIndexesAgainOnlyTheDocumentsThatItWouldIndexOtherwise() throws IOException {
         try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
             rig.write(index("red", LISTING), index("plain", "{'price':1}"));

@@ -64,6 +64,10 @@ final class ShardRig implements AutoCloseable {
     }
 
     private void promote(List<byte[]> records) throws IOException {
+        promote(records, List.of());
+    }
+
+    private void promote(List<byte[]> records, List<byte[]> afterGap) throws IOException {
         link = new FakeLink();
         primary = PrimaryShard.open(
                 ++term,
@@ -72,6 +76,10 @@ final class ShardRig implements AutoCloseable {
                 link,
                 new PrimaryShard.Host(mappings, memory, budget, helpers, new StoppedClock(() -> nowMillis), _ -> {}));
         primary.replay(records);
+        if (!afterGap.isEmpty()) {
+            primary.allowGap();
+            primary.replay(afterGap);
+        }
         queue = new ShardQueue(
                 primary,
                 mappings,
@@ -95,6 +103,13 @@ final class ShardRig implements AutoCloseable {
         link.seal();
         primary.close();
         promote(link.records);
+    }
+
+    /** A failover after an operator has given up that record of the term's log. */
+    void failOverWithout(int record) throws IOException {
+        link.seal();
+        primary.close();
+        promote(link.records.subList(0, record), link.records.subList(record + 1, link.records.size()));
     }
 
     void pass(long millis) {

@@ -2,10 +2,7 @@ package io.sluice.rest.admin.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.catalog.Catalog;
-import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterAdmin;
-import io.sluice.cluster.ClusterAdmin.Move;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -21,6 +18,7 @@ import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.indices.Bodies;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.security.Role;
+import io.sluice.shard.LogLoss;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,12 +30,15 @@ public final class PlacementEndpoints {
     private final ClusterView cluster;
     private final ClusterAdmin admin;
     private final HealthWatch health;
+    private final LogLoss logLoss;
 
-    public PlacementEndpoints(IndexResolver resolver, ClusterView cluster, ClusterAdmin admin, HealthWatch health) {
+    public PlacementEndpoints(
+            IndexResolver resolver, ClusterView cluster, ClusterAdmin admin, HealthWatch health, LogLoss logLoss) {
         this.resolver = resolver;
         this.cluster = cluster;
         this.admin = admin;
         this.health = health;
+        this.logLoss = logLoss;
     }
 
     public List<Route> routes() {
@@ -60,29 +61,9 @@ public final class PlacementEndpoints {
         JsonNode commands = Bodies.object(request.json(), "reroute", "commands").path("commands");
         if (!commands.isArray() && !commands.isMissingNode())
             throw SluiceException.parsing("[commands] must be an array");
-        return resolver.lookUp(catalog -> commands.valueStream()
-                        .map(command -> parseMove(catalog, command))
-                        .toList())
-                .thenCompose(moves -> moves.isEmpty() ? CompletableFuture.completedFuture(null) : admin.move(moves))
-                .thenApply(_ -> RestResponse.ok(Json.object().put("acknowledged", true)));
-    }
-
-    private static Move parseMove(Catalog catalog, JsonNode command) {
-        ObjectNode move = Bodies.object(
-                Bodies.object(command, "commands", "move").path("move"),
-                "move",
-                "index",
-                "shard",
-                "from_node",
-                "to_node");
-        IndexMetadata index = catalog.indices().get(Bodies.text(move, "index"));
-        if (index == null) throw SluiceException.indexNotFound(Bodies.text(move, "index"));
-        String shard = Bodies.text(move, "shard");
-        if (!shard.matches("\\d{1,9}") || Integer.parseInt(shard) >= index.shards()) {
-            throw SluiceException.illegalArgument("index [" + index.name() + "] has no shard [" + shard + "]");
-        }
-        return new Move(
-                index.shard(Integer.parseInt(shard)), Bodies.text(move, "from_node"), Bodies.text(move, "to_node"));
+        return resolver.lookUp(catalog -> RerouteCommands.parse(catalog, commands))
+                .thenCompose(parsed -> parsed.run(admin, logLoss))
+                .thenApply(RestResponse::ok);
     }
 
     private CompletableFuture<RestResponse> drain(RestRequest request) {

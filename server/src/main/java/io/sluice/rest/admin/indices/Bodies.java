@@ -41,7 +41,7 @@ public final class Bodies {
         return value.asText();
     }
 
-    static boolean flag(JsonNode value, String what) {
+    public static boolean flag(JsonNode value, String what) {
         return RestRequest.parseFlag(what, scalar(value, what));
     }
 }

@@ -1,0 +1,143 @@
+package io.sluice.replication.takeover;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.cluster.Layout;
+import io.sluice.format.Envelope;
+import io.sluice.format.Keys;
+import io.sluice.replication.message.Messages;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Signal;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps outside the bucket how long each log has been. A bucket that has lost a log's last slots is just as a crash could have
+ * left it, so only this tells the two apart. A writer's witnesses are its own node and the next ones by name. No write waits
+ * for them, and what they say is only a lower bound. For fibers only.
+ */
+public final class Witnesses {
+    private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+
+    private static final int TOLD = 2;
+
+    /** A node may have joined between them since. */
+    private static final int ASKED = TOLD + 1;
+
+    private static final int REMEMBERED_WRITERS = 32;
+
+    /** A witness that fell silent with the writer holds up the failover for this long. */
+    private static final Duration PATIENCE = Duration.ofMillis(500);
+
+    private final NodeContext node;
+    private final Signal changed;
+
+    /** The writer that was heard of last comes last. */
+    private final SequencedMap<String, Long> storedSlots = new LinkedHashMap<>();
+
+    public Witnesses(NodeContext node) {
+        this.node = node;
+        this.changed = new Signal(node.fibers());
+    }
+
+    /** Returns once it knows what earlier runs of this node noted. */
+    public void start() {
+        load();
+        node.transport()
+                .register(
+                        Messages.SLOTS_STORED,
+                        (_, request) -> node.fibers().supply(() -> {
+                            readNote(new Decoder(request));
+                            return Messages.EMPTY;
+                        }));
+        node.transport()
+                .register(
+                        Messages.SLOTS_WITNESSED,
+                        (_, request) -> node.fibers()
+                                .supply(() -> new Encoder()
+                                        .number(storedSlots.getOrDefault(new Decoder(request).string(), 0L))
+                                        .toBytes()));
+        node.fibers().start(this::keepOnDisk);
+    }
+
+    /** This node's writer has stored its first so many slots, and is about to acknowledge them. */
+    public void tell(String writer, long slots) {
+        note(writer, slots);
+        Encoder message = new Encoder();
+        writeNote(Map.entry(writer, slots), message);
+        for (String witness : liveAfter(node.name(), TOLD))
+            node.transport().call(witness, Messages.SLOTS_STORED, message.toBytes(), Messages.TIMEOUT);
+    }
+
+    /** The most slots that any witness knows the writer to have stored. */
+    public long ask(String writer) {
+        String home = Keys.nodeOf(writer);
+        List<String> asked = new ArrayList<>(liveAfter(home, ASKED));
+        if (node.cluster().layout().isAlive(home)) asked.add(home);
+        byte[] request = new Encoder().string(writer).toBytes();
+        List<CompletableFuture<Long>> answers = asked.stream()
+                .filter(witness -> !witness.equals(node.name()))
+                .map(witness -> node.transport()
+                        .call(witness, Messages.SLOTS_WITNESSED, request, PATIENCE)
+                        .handle((reply, failure) -> failure == null ? new Decoder(reply).number() : 0))
+                .toList();
+        return node.fibers().awaitAll(answers).stream().reduce(storedSlots.getOrDefault(writer, 0L), Math::max);
+    }
+
+    private List<String> liveAfter(String name, int count) {
+        Layout layout = node.cluster().layout();
+        return Stream.concat(
+                        layout.nodes().tailMap(name).keySet().stream(), layout.nodes().headMap(name).keySet().stream())
+                .filter(other -> !other.equals(name) && layout.isAlive(other))
+                .limit(count)
+                .toList();
+    }
+
+    private long note(String writer, long slots) {
+        long most = Math.max(slots, storedSlots.getOrDefault(writer, 0L));
+        storedSlots.putLast(writer, most);
+        if (storedSlots.size() > REMEMBERED_WRITERS) storedSlots.pollFirstEntry();
+        changed.raise();
+        return most;
+    }
+
+    private long readNote(Decoder in) {
+        return note(in.string(), in.number());
+    }
+
+    private static void writeNote(Map.Entry<String, Long> note, Encoder out) {
+        out.string(note.getKey()).number(note.getValue());
+    }
+
+    private void load() {
+        try {
+            byte[] saved = node.fibers().call(node.host()::loadLogLengths);
+            if (saved.length > 0) Envelope.LOG_LENGTHS.unwrap(saved).list(this::readNote);
+        } catch (UncheckedIOException | CorruptDataException e) {
+            LOG.warn("cannot read how long the logs were: {}", e.getMessage());
+        }
+    }
+
+    private void keepOnDisk() {
+        while (true) {
+            changed.await(Fibers.FOREVER);
+            byte[] notes = Envelope.LOG_LENGTHS.wrap(out -> out.list(storedSlots.entrySet(), Witnesses::writeNote));
+            try {
+                node.fibers().perform(() -> node.host().saveLogLengths(notes));
+            } catch (UncheckedIOException e) {
+                LOG.debug("cannot note how long the logs are", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+# A store that lost a log's last slots lost their writes in silence
+
+**Found by** an independent test of the core, as what remained of [a vanished slot](missing-log-slot.md).
+
+**How it showed.** The newest slot was removed and the writer killed. A get of its acknowledged document answered 404, and health was green.
+
+**Cause.** Such a bucket is byte for byte what a crash before the acknowledgment leaves.
+
+**Fix.** The evidence is kept outside the bucket. Just before it acknowledges a slot, a writer tells its own node and the next two by name, and each notes the count in a file.
+A takeover asks them while it seals the head, and fills a free slot below their count with the marker of a lost one. The shard then stops, health names the key, and the slot can be put back or [given up](damaged-slot-no-way-out.md).
+A witness only ever gives a lower bound, and the marker is written with `If-None-Match`, so it cannot raise a false alarm. Deleting an index can seal a writer too, so it asks as well.
+
+| Also considered | Against it |
+|---|---|
+| An empty slot after the last, or the count in the head | More requests, and a store that loses its newest writes loses that one first |
+| Telling the replicas | A shard may have none, and a writer may have dozens |
+| Waiting for a witness before the acknowledgment | Writes would wait for other nodes, and a node alone could take none |
+
+**What remains.** No witness that heard of the slot answers within 0.5 s: all three are down, cut off or wiped, or a power cut took the note, which is not synced. With the bucket and those disks gone, nothing in the system differs from a crash, so no fix exists.
+`verify` reads only the bucket, and sees the loss once a takeover has marked it.
+
+**Cost.** Two small calls for each slot, and a write to the page cache on three nodes. A witness that falls silent with the writer, and is not yet known to be gone, adds up to 0.5 s to the failover.
+
+**Test.** `FailedPrimaryTest.theOtherNodeKnowsThatALogHasLostItsLastSlot`, `DamagedLogIT.lostLastSlotsAreKnownFromTheWritersDisk`. `known-issues/lost-last-slot.py` shows what remains.
