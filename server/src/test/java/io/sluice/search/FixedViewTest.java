@@ -60,6 +60,19 @@ class FixedViewTest {
     }
 
     @Test
+    void aSecondPageThatIsLostBetweenNodesIsMadeAgain() {
+        JsonNode first = client.search("scroll=1m", BY_PRICE);
+        rig.node("p").losesReplies = true;
+        assertFails(after(first), 503, "reset");
+        rig.node("p").losesReplies = false;
+
+        JsonNode second = after(first);
+        assertThat(ids(second)).containsExactly("2", "3");
+        assertFails(after(first), 404, "has been used already");
+        assertThat(ids(after(second))).containsExactly("4", "5");
+    }
+
+    @Test
     void aProgramThatKeepsSendingOneIdGetsAnError() {
         JsonNode first = client.search("scroll=1m", BY_PRICE);
         JsonNode second = after(first);

@@ -20,6 +20,7 @@ import io.sluice.rest.Route;
 import io.sluice.rest.search.SearchEndpoints;
 import io.sluice.shard.Freshness;
 import io.sluice.transport.Transport;
+import io.sluice.transport.UnreachableException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -52,6 +53,9 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
 
     /** What happens to each call before its handler runs. A future that never completes is a pause. */
     volatile Function<Action, CompletableFuture<?>> gate = _ -> CompletableFuture.completedFuture(null);
+
+    /** Whether the replies to its own calls are lost on their way back. */
+    volatile boolean losesReplies;
 
     private final SearchRig rig;
     private final Map<Action, Handler> handlers = new ConcurrentHashMap<>();
@@ -154,6 +158,8 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
         reply.whenComplete((_, failure) -> {
             if (failure instanceof CancellationException) other.sawCancellation.complete(null);
         });
+        if (losesReplies)
+            return reply.thenCompose(_ -> CompletableFuture.failedFuture(new UnreachableException("reset", false)));
         return reply.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 

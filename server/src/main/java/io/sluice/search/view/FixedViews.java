@@ -47,6 +47,7 @@ public final class FixedViews {
     private static final Duration PAGE_MARGIN = Duration.ofSeconds(1);
 
     private static final Transport.Action NEXT_PAGE = action("next-page");
+    private static final Transport.Action RELEASE_SECOND = action("release-second");
     private static final Transport.Action SHARDS = action("shards");
     private static final Transport.Action CLOSE = action("close");
     private static final Transport.Action LIST = action("list");
@@ -85,6 +86,7 @@ public final class FixedViews {
             MemoryClaim memory = budget.open();
             return memory.closeAfter(scroll.nextPage(answers, in.number(), in.number(), in.flag(), memory));
         });
+        handleAtOnce(RELEASE_SECOND, (in, _) -> find(in.string(), Kind.SCROLL).releaseSecondPage());
         handleAtOnce(SHARDS, (in, out) -> {
             OpenView view = find(in.string(), Kind.POINT_IN_TIME);
             out.list(view.shards, ShardRef::writeTo)
@@ -175,8 +177,10 @@ public final class FixedViews {
                 .number(scroll.page())
                 .number(keepAliveMillis)
                 .flag(totalAsInt);
+        CompletableFuture<byte[]> made =
+                callHome(id, Kind.SCROLL, NEXT_PAGE, request, scroll.timeout().plus(PAGE_MARGIN));
         return Cancellable.recover(
-                callHome(id, Kind.SCROLL, NEXT_PAGE, request, scroll.timeout().plus(PAGE_MARGIN)),
+                scroll.page() == 1 ? Cancellable.then(made, page -> releaseSecond(id, page)) : made,
                 failure -> CompletableFuture.failedFuture(
                         // A 429 would say that the scroll has not moved on.
                         DroppedReply.caused(failure)
@@ -185,6 +189,12 @@ public final class FixedViews {
                                         "search_phase_execution_exception",
                                         "a page was lost for want of memory. Ask for it again.")
                                 : failure));
+    }
+
+    /** The first id is used up only now that its page is here, so one that is lost between nodes can be asked for again. */
+    private CompletableFuture<byte[]> releaseSecond(String id, byte[] page) {
+        return callHome(id, Kind.SCROLL, RELEASE_SECOND, new Encoder().string(viewOf(id, Kind.SCROLL)), CALL_TIMEOUT)
+                .thenApply(_ -> page);
     }
 
     public CompletableFuture<PinnedShards> shardsOf(String pointInTime, long keepAliveMillis, Duration timeout) {

@@ -125,6 +125,11 @@ final class OpenView {
         position.madeAfter(after, end);
     }
 
+    /** See {@link ScrollPosition#releaseSecond}. */
+    synchronized void releaseSecondPage() {
+        position.releaseSecond();
+    }
+
     private synchronized void endPage() {
         paging = false;
     }

@@ -15,6 +15,7 @@ final class ScrollPosition {
 
     private long pages = 1;
     private int repeats;
+    private boolean secondHasLeft;
     private @Nullable Hit endOfLatest;
     private @Nullable Hit endOfPrevious;
 
@@ -23,14 +24,24 @@ final class ScrollPosition {
     }
 
     /**
-     * The last hit of that page, or a 404 if its successor cannot be made. The first id is good only once: some programs send it for
-     * every page, and nothing tells their request for the third page from a retry of the second.
+     * The last hit of that page, or a 404 if its successor cannot be made. The first id is good only until the second page
+     * has left for its client: some programs send it for every page, and nothing tells their request for the third from a retry.
      */
     @Nullable
     Hit endOf(long page) {
         if (page == pages) return endOfLatest;
-        if (page == pages - 1 && page > 1 && repeats < MAX_REPEATS) return endOfPrevious;
-        throw new SluiceException(
+        if (page == pages - 1 && (page > 1 || !secondHasLeft) && repeats < MAX_REPEATS) return endOfPrevious;
+        throw usedUp();
+    }
+
+    /** Lets the second page leave for its client, or throws a 404 if it has before. An empty one may leave any number of times. */
+    void releaseSecond() {
+        if (secondHasLeft) throw usedUp();
+        secondHasLeft = pages > 1;
+    }
+
+    private static SluiceException usedUp() {
+        return new SluiceException(
                 404,
                 Task.Lease.MISSING,
                 "this scroll id has been used already, and the scroll has moved on. Send the [_scroll_id] of the latest"

@@ -1,0 +1,15 @@
+# A scroll whose second page was lost got a 404 when it asked again
+
+**Found by** the work on [skipped pages](scroll-skips-page.md), which left it open.
+
+**How it showed.** The second page was lost between two nodes. The client got a 503, sent the same id again, and got a 404.
+
+**Cause.** The first id was used up as soon as its page was made, although the node that answers the client might never get that page.
+
+**Fix.** That node uses the id up, once it has the page and before it answers. Only one such call succeeds.
+
+**Not fixed if the page is lost after that.** No right answer exists. A client that lost page two and a program that sends the first id for every page make the same two requests, and one needs page two and the other page three. Three ways to tell them apart were weighed. The connection says nothing, since both may open a new one. Sending page two again until a limit gives the second kind duplicates, with no error if it stops after a number of hits. Sending page three and page two later breaks the order, and a client that stops at a short page never gets it. So the answer stays a 404 that says what to do.
+
+**Cost.** One more call between nodes for each scroll.
+
+**Test.** `FixedViewTest.aSecondPageThatIsLostBetweenNodesIsMadeAgain`, and `known-issues/scroll-second-page.py` for what is left.
