@@ -11,7 +11,7 @@ and a primary gives up the shard. A look-up by id also compares the id that it f
 
 Segments of earlier releases have no such checksums, and a large one may never be merged. Their stored fields are read once as they open, against the file's checksum, and each 4 KB then has one in memory. That would have served new segments too with no change of format, but every merged segment's sources would have passed through the page cache again.
 
-Not covered: terms, postings and doc values between two patrols. Lucene reads them at random through a mapping, and a checksum for each block would be paid by every search.
+Ids [came later](rot-became-permanent.md). Not covered: other terms, postings and doc values between two patrols. Lucene reads them at random through a mapping, and a checksum for each block would be paid by every search.
 
 Two leads went with it. An unchecked exception no longer ends the audit's thread. A file that a scrub or patrol cannot open is tried again, or a process out of descriptors would discard every file. An error in a read still counts as damage: that costs a download, and never an answer.
 

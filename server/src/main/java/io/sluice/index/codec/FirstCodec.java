@@ -1,8 +1,10 @@
 package io.sluice.index.codec;
 
-import io.sluice.index.codec.stored.CheckedInput;
+import io.sluice.index.codec.checked.CheckedInput;
+import io.sluice.index.codec.postings.SizedPostingsFormat;
 import java.io.IOException;
 import org.apache.lucene.codecs.FilterCodec;
+import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.SegmentInfoFormat;
 import org.apache.lucene.codecs.StoredFieldsFormat;
 import org.apache.lucene.codecs.StoredFieldsReader;
@@ -44,9 +46,16 @@ public final class FirstCodec extends FilterCodec {
                 }
             };
 
+    private final PostingsFormat postings = new SizedPostingsFormat(delegate.postingsFormat());
+
     /** For Lucene's service loader. */
     public FirstCodec() {
         super("Sluice1", new Lucene104Codec());
+    }
+
+    @Override
+    public PostingsFormat postingsFormat() {
+        return postings;
     }
 
     @Override

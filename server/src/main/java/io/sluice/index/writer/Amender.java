@@ -4,6 +4,7 @@ import io.sluice.index.amendment.AmendedReader;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.StoredDocuments;
 import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -131,7 +132,7 @@ final class Amender {
     private static void amend(@Nullable Place place, Amendment amendment, Map<String, Target> targets)
             throws IOException {
         Target target = place == null ? null : targets.get(place.segment());
-        if (place != null && target != null && target.writtenSeqNo(place.doc()) < amendment.seqNo())
+        if (place != null && target != null && target.wasWrittenBefore(place.doc(), amendment.seqNo()))
             target.amend(place.doc(), amendment);
     }
 
@@ -159,10 +160,12 @@ final class Amender {
             return packed;
         }
 
-        long writtenSeqNo(int doc) throws IOException {
+        boolean wasWrittenBefore(int doc, long seqNo) throws IOException {
             NumericDocValues seqNos = DocValues.getNumeric(segment, MetadataFields.SEQ_NO);
             if (!seqNos.advanceExact(doc)) throw new IllegalStateException("a document has no sequence number");
-            return seqNos.longValue();
+            // Doc values are not checked as they are read, so they alone must not drop a write.
+            return seqNos.longValue() < seqNo
+                    || new StoredDocuments(segment).read(doc, false).seqNo() < seqNo;
         }
 
         void amend(int doc, Amendment amendment) {

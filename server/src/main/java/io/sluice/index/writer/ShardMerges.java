@@ -3,6 +3,7 @@ package io.sluice.index.writer;
 import io.sluice.error.Failures;
 import io.sluice.index.codec.stored.DictionaryFiles;
 import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.reader.SegmentCheck;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import java.io.IOException;
@@ -100,6 +101,10 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         } finally {
             endHold(job);
         }
+        // Lucene checked them as it began. Rot since then would have a fresh checksum in the merged segment.
+        for (SegmentReader source : job.merge.sources) {
+            if (!job.merge.isAborted()) SegmentCheck.afterReading(source);
+        }
     }
 
     private synchronized void beginHold(Job job) {
@@ -130,6 +135,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     /** A writer that closes, as it does by itself after a failure, aborts its merges and waits for each to end. */
     private static final class WatchedMerge extends MergePolicy.OneMerge {
         private final CompletableFuture<Void> aborted = new CompletableFuture<>();
+        private final List<SegmentReader> sources = new ArrayList<>();
 
         private final Amender amender;
         private final WriterDirectory directory;
@@ -142,6 +148,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
 
         @Override
         public CodecReader wrapForMerge(CodecReader segment) throws IOException {
+            sources.add((SegmentReader) segment);
             directory.readAheadIn(((SegmentReader) segment).getSegmentName());
             return amender.foldInto((SegmentReader) segment);
         }

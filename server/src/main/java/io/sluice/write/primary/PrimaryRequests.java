@@ -14,6 +14,7 @@ import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.index.CorruptIndexException;
 
 /** What a primary answers besides writes. None of it changes a document, so it needs no lock. Only {@link #read} needs a turn. */
 record PrimaryRequests(
@@ -46,6 +47,9 @@ record PrimaryRequests(
                 case Matches.Numbered page -> new ShardReply.Done(Reads.find(page, published), published.maxSeqNo());
             };
             return link.confirm().thenApply(_ -> found);
+        } catch (CorruptIndexException e) {
+            writer.fail(e);
+            throw e;
         }
     }
 

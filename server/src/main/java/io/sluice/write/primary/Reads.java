@@ -13,8 +13,10 @@ import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.ScoreDoc;
@@ -102,7 +104,12 @@ final class Reads {
                 .scoreDocs;
         StoredDocuments stored = new StoredDocuments(view.reader());
         List<Outcome> found = new ArrayList<>(hits.length);
-        for (ScoreDoc hit : hits) found.add(new Outcome.Found(ShardDocuments.from(stored.read(hit.doc, false))));
+        for (ScoreDoc hit : hits) {
+            Document document = ShardDocuments.from(stored.read(hit.doc, false));
+            if (Arrays.binarySearch(seqNos, document.revision().seqNo()) < 0)
+                throw new CorruptIndexException("a sequence number leads to another document", document.id());
+            found.add(new Outcome.Found(document));
+        }
         return found;
     }
 

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.FieldsProducer;
 import org.apache.lucene.index.FieldInfo;
@@ -34,10 +35,10 @@ final class LeanFields extends FieldsProducer {
         return IndexFileNames.segmentFileName(segment.name, "", "lean");
     }
 
-    static LeanFields open(SegmentReadState state) throws IOException {
+    static LeanFields open(SegmentReadState state, Predicate<String> wanted) throws IOException {
         LeanFields opened = new LeanFields(state.directory.openInput(fileOf(state.segmentInfo), state.context));
         try {
-            opened.readTrailer(state);
+            opened.readTrailer(state, wanted);
             return opened;
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(opened);
@@ -45,7 +46,7 @@ final class LeanFields extends FieldsProducer {
         }
     }
 
-    private void readTrailer(SegmentReadState state) throws IOException {
+    private void readTrailer(SegmentReadState state, Predicate<String> wanted) throws IOException {
         CodecUtil.checkIndexHeader(in, NAME, VERSION, VERSION, state.segmentInfo.getId(), "");
         CodecUtil.retrieveChecksum(in);
         long end = in.length() - CodecUtil.footerLength() - Long.BYTES;
@@ -54,7 +55,8 @@ final class LeanFields extends FieldsProducer {
         while (in.getFilePointer() < end) {
             FieldInfo info = state.fieldInfos.fieldInfo(in.readVInt());
             LeanField field = LeanField.of(info, state.segmentInfo.maxDoc(), in.readVInt());
-            fields.put(info.name, new LeanTerms(field, LeanField.Summary.readFrom(in)));
+            LeanField.Summary summary = LeanField.Summary.readFrom(in);
+            if (wanted.test(info.name)) fields.put(info.name, new LeanTerms(field, summary));
         }
     }
 

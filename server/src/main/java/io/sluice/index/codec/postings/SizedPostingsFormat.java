@@ -1,5 +1,6 @@
 package io.sluice.index.codec.postings;
 
+import io.sluice.index.document.MetadataFields;
 import java.io.IOException;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.codecs.FieldsProducer;
@@ -39,8 +40,11 @@ public final class SizedPostingsFormat extends PostingsFormat {
     @Override
     public FieldsProducer fieldsProducer(SegmentReadState state) throws IOException {
         return state.segmentInfo.getAttribute(LEAN_ATTRIBUTE) != null
-                ? LeanFields.open(state)
-                : large.fieldsProducer(state);
+                ? new CheckedIds(
+                        LeanFields.open(state, _ -> true),
+                        state,
+                        checked -> LeanFields.open(checked, MetadataFields.ID::equals))
+                : new CheckedIds(large.fieldsProducer(state), state, large::fieldsProducer);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.sluice.index.codec.stored;
 
 import io.sluice.binary.Crc32c;
+import io.sluice.index.codec.checked.CheckedInput;
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.StoredFieldsReader;

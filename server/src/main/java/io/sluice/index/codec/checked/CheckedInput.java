@@ -1,4 +1,4 @@
-package io.sluice.index.codec.stored;
+package io.sluice.index.codec.checked;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -16,7 +16,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.IOUtils;
 
 /**
- * Gives the stored fields of releases before 0.3.0 the checks that their format lacks. Their file is read once, against its own
+ * Gives ids, and the stored fields of releases before 0.3.0, the checks that their formats lack. Their file is read once, against its own
  * checksum, to note one for each block, and every later read tests those.
  */
 public final class CheckedInput extends BufferedIndexInput {
@@ -28,40 +28,47 @@ public final class CheckedInput extends BufferedIndexInput {
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
     private final int[] checksums;
+    private final int blockBytes;
     private IndexInput in;
     private boolean original = true;
     private byte[] block = new byte[0];
     private int blockNumber = -1;
 
-    private CheckedInput(IndexInput in, int[] checksums) {
+    private CheckedInput(IndexInput in, int[] checksums, int blockBytes) {
         super(in.toString());
         this.in = in;
         this.checksums = checksums;
+        this.blockBytes = blockBytes;
     }
 
     /** It takes over the input, which is of that file of the segment. */
     public static IndexInput over(IndexInput in, SegmentInfo segment, String file) throws IOException {
+        return over(in, segment, file, BLOCK_BYTES);
+    }
+
+    /** A file must always be given the same size of block, a power of two. */
+    public static IndexInput over(IndexInput in, SegmentInfo segment, String file, int blockBytes) throws IOException {
         String key = HexFormat.of().formatHex(segment.getId()) + file;
         try {
             int[] checksums = IN_USE.getIfPresent(key);
-            if (checksums == null) checksums = checksumsOf(in);
+            if (checksums == null) checksums = checksumsOf(in, blockBytes);
             IN_USE.put(key, checksums);
-            return new CheckedInput(in, checksums);
+            return new CheckedInput(in, checksums, blockBytes);
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(in);
             throw e;
         }
     }
 
-    private static int[] checksumsOf(IndexInput in) throws IOException {
-        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(in.length(), BLOCK_BYTES))];
+    private static int[] checksumsOf(IndexInput in, int blockBytes) throws IOException {
+        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(in.length(), blockBytes))];
         long covered = in.length() - Long.BYTES;
         CRC32 whole = new CRC32();
         byte[] block = new byte[0];
         for (int number = 0; number < checksums.length; number++) {
-            long start = (long) number * BLOCK_BYTES;
+            long start = (long) number * blockBytes;
             if (start % READ_AHEAD_BYTES == 0) in.prefetch(start, Math.min(READ_AHEAD_BYTES, in.length() - start));
-            block = read(in, number, block);
+            block = read(in, number, blockBytes, block);
             checksums[number] = Crc32c.of(block);
             whole.update(block, 0, Math.clamp(covered - start, 0, block.length));
         }
@@ -70,9 +77,9 @@ public final class CheckedInput extends BufferedIndexInput {
         return checksums;
     }
 
-    private static byte[] read(IndexInput in, int number, byte[] reusable) throws IOException {
-        long start = (long) number * BLOCK_BYTES;
-        int length = (int) Math.min(BLOCK_BYTES, in.length() - start);
+    private static byte[] read(IndexInput in, int number, int blockBytes, byte[] reusable) throws IOException {
+        long start = (long) number * blockBytes;
+        int length = (int) Math.min(blockBytes, in.length() - start);
         byte[] block = reusable.length == length ? reusable : new byte[length];
         in.seek(start);
         in.readBytes(block, 0, length);
@@ -84,8 +91,8 @@ public final class CheckedInput extends BufferedIndexInput {
         long position = getFilePointer();
         if (position + into.remaining() > length()) throw new EOFException("a read past the end of " + this);
         while (into.hasRemaining()) {
-            load((int) (position / BLOCK_BYTES));
-            int from = (int) (position % BLOCK_BYTES);
+            load((int) (position / blockBytes));
+            int from = (int) (position % blockBytes);
             int count = Math.min(into.remaining(), block.length - from);
             into.put(block, from, count);
             position += count;
@@ -95,7 +102,7 @@ public final class CheckedInput extends BufferedIndexInput {
     private void load(int number) throws IOException {
         if (number == blockNumber) return;
         blockNumber = -1;
-        block = read(in, number, block);
+        block = read(in, number, blockBytes, block);
         if (Crc32c.of(block) != checksums[number])
             throw new CorruptIndexException("block " + number + " is damaged", in);
         blockNumber = number;

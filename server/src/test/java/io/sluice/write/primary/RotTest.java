@@ -1,0 +1,137 @@
+package io.sluice.write.primary;
+
+import static io.sluice.write.Operations.index;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.index.ShardView;
+import io.sluice.index.document.MetadataFields;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.write.Matches;
+import io.sluice.write.Operation;
+import io.sluice.write.message.ShardRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A byte that changes in a segment under a running primary gets into no write and no merge. */
+final class RotTest {
+    private static final String MAPPING = "{'properties':{'tag':{'type':'keyword'}}}";
+
+    private static final String NEEDLE = "needle";
+
+    @TempDir
+    Path folder;
+
+    /** The two sizes have different formats. Writes, and Lucene's own deletes, look ids up in this way. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 9_000})
+    void whicheverByteRotsAnIdIsFoundOrTheLookUpFails(int documents) throws IOException {
+        try (ShardRig rig = new ShardRig(folder, MAPPING, 1 << 30, 1)) {
+            rig.write(IntStream.range(0, documents)
+                    .mapToObj(n -> index("" + n, "{}"))
+                    .toArray(Operation[]::new));
+            rig.publish();
+            try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
+                LeafReader segment = view.reader().leaves().getFirst().reader();
+                assertThat(segment.maxDoc()).isEqualTo(documents);
+                int right = find(segment, "7");
+                ByteBuffer bytes = map(largestSegment());
+                int refused = 0;
+                for (int at = 0; at < bytes.limit(); at++) {
+                    flip(bytes, at);
+                    try {
+                        assertThat(find(segment, "7")).isEqualTo(right);
+                    } catch (CorruptIndexException _) {
+                        refused++;
+                    }
+                    flip(bytes, at);
+                }
+                assertThat(refused).isPositive();
+            }
+        }
+    }
+
+    private static int find(LeafReader segment, String id) throws IOException {
+        PostingsEnum docs = segment.postings(new Term(MetadataFields.ID, id), PostingsEnum.NONE);
+        return docs == null ? -1 : docs.nextDoc();
+    }
+
+    @Test
+    void nothingIsChosenForDeletionFromADamagedSegment() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, MAPPING, 1 << 30)) {
+            rig.write(index("a", "{'tag':'" + NEEDLE + "'}"));
+            rig.publish();
+            rot(largestSegment(), NEEDLE);
+            ShardRequest.Find find =
+                    new ShardRequest.Find(1, new Matches.OfQuery("{\"exists\":{\"field\":\"tag\"}}", null, 0));
+            assertThatThrownBy(() -> rig.primary.requests().find(find, MemoryClaim.uncounted()))
+                    .isInstanceOf(CorruptIndexException.class);
+            assertThat(rig.link.failures).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aMergeIsNotUsedIfItsSegmentsWentBadAfterItBegan() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, MAPPING, 1 << 30)) {
+            rig.write(index("a", "{'tag':'" + NEEDLE + "'}"));
+            rig.publish();
+            Path first = largestSegment();
+            rig.write(index("b", "{}"));
+            rig.publish();
+            rig.link.onMerge = _ -> {
+                try {
+                    rot(first, NEEDLE);
+                    return CompletableFuture.allOf();
+                } catch (IOException e) {
+                    return CompletableFuture.failedFuture(e);
+                }
+            };
+            assertThatThrownBy(() -> rig.primary.requests().merge(new ShardRequest.Merge(1, false)))
+                    .hasRootCauseInstanceOf(CorruptIndexException.class);
+        }
+    }
+
+    /** Doc values are the last part of a segment's file that has the text. */
+    private static void rot(Path segment, String text) throws IOException {
+        ByteBuffer bytes = map(segment);
+        flip(
+                bytes,
+                StandardCharsets.ISO_8859_1.decode(bytes.duplicate()).toString().lastIndexOf(text));
+    }
+
+    private static void flip(ByteBuffer bytes, int at) {
+        bytes.put(at, (byte) (bytes.get(at) ^ 1));
+    }
+
+    private static ByteBuffer map(Path segment) throws IOException {
+        try (FileChannel file = FileChannel.open(segment, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            return file.map(FileChannel.MapMode.READ_WRITE, 0, file.size());
+        }
+    }
+
+    private Path largestSegment() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(".cfs"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
+    }
+}
