@@ -19,6 +19,8 @@ final class Attempt<T> {
     private final Errand errand;
     private final Function<BlobStore, CompletableFuture<T>> request;
     private final @Nullable Hedge<T> hedge;
+    private final boolean hot;
+    private final Pace pace;
     private final List<CompletableFuture<T>> tries = new ArrayList<>();
     private final List<CompletableFuture<T>> looks = new ArrayList<>();
     private int hedges;
@@ -26,12 +28,15 @@ final class Attempt<T> {
     private boolean looksNext;
     private boolean sentAgain;
 
-    Attempt(Sender sender, Errand errand, Function<BlobStore, CompletableFuture<T>> request, @Nullable Hedge<T> hedge) {
+    /** @param hot whether the store seems to refuse this key and not the node, whose other requests must then not slow down */
+    Attempt(Sender sender, Errand errand, Function<BlobStore, CompletableFuture<T>> request, @Nullable Hedge<T> hedge, boolean hot) {
         this.sender = sender;
         this.fibers = sender.fibers();
         this.errand = errand;
         this.request = request;
         this.hedge = hedge;
+        this.hot = hot;
+        this.pace = sender.budget().paceOf(errand, hot);
     }
 
     /**
@@ -54,13 +59,10 @@ final class Attempt<T> {
     private @Nullable CompletableFuture<T> runInTurn(long patience, @Nullable Long pacedSince) {
         sender.budget().acquire(sender.priority(), sender.job(), errand.requests(), sender::checkWanted);
         try {
-            if (pacedSince != null)
-                sender.budget()
-                        .paceOf(errand)
-                        .awaitTurn(
-                                sender.priority() == Priority.URGENT && !errand.isDownload(),
-                                pacedSince,
-                                sender::checkWanted);
+            // Hot keys go round in turn. If the oldest kept its place, it would take every turn.
+            if (hot) pace.awaitTurn(true, fibers.millis(), sender::checkWanted);
+            else if (pacedSince != null)
+                pace.awaitTurn(sender.priority() == Priority.URGENT && !errand.isDownload(), pacedSince, sender::checkWanted);
             long start = fibers.millis();
             tries.add(issue(request));
             if (hedge != null && !sender.budget().underPressure())
@@ -144,10 +146,10 @@ final class Attempt<T> {
                 ? e
                 : null;
         if (failure != null && failure.kind() == BlobException.Kind.THROTTLED) {
-            sender.budget().onThrottled();
-            sender.budget().paceOf(errand).onRefused();
+            if (!hot) sender.budget().onThrottled();
+            pace.onRefused();
         } else if (failure == null || failure.isDefinite()) {
-            sender.budget().paceOf(errand).onAdmitted();
+            pace.onAdmitted();
         }
         if (failure == null || failure.kind() != BlobException.Kind.UNKNOWN)
             sender.health().onAnswered(sender.priority());

@@ -1,6 +1,6 @@
 package io.sluice.blob;
 
-/** When to stop repeating a request that gets no definite answer. A 503 SlowDown is never asked about. */
+/** When to stop repeating a request that gets no definite answer. A 503 SlowDown is asked about only after seconds of nothing else. */
 @FunctionalInterface
 public interface GiveUp {
     GiveUp NEVER = (_, _) -> false;

@@ -93,9 +93,10 @@ record MultipartUpload(Sender sender, String key, Concatenation content, long pa
                 store -> store.read(key, content.length() - 1, 1, (_, _, _) -> {})));
     }
 
+    /** Starting again would only add to the load of a store that is throttling. */
     private Sender orGivingUp(GiveUp also) {
         return sender.givingUp((kind, failures) ->
-                also.after(kind, failures) || sender.giveUp().after(kind, failures));
+                (kind != Kind.THROTTLED && also.after(kind, failures)) || sender.giveUp().after(kind, failures));
     }
 
     private Errand errand(long bytes) {

@@ -34,6 +34,8 @@ public final class RequestBudget {
     private final Fibers fibers;
     private final Pace reads;
     private final Pace writes;
+    private final Pace hotReads;
+    private final Pace hotWrites;
     private final UrgentLines urgentLines;
     private final Pressure pressure = new Pressure();
     private final Map<Priority, NavigableSet<Waiter>> queues = new EnumMap<>(Priority.class);
@@ -54,6 +56,8 @@ public final class RequestBudget {
         this.fibers = fibers;
         this.reads = new Pace(fibers);
         this.writes = new Pace(fibers);
+        this.hotReads = new Pace(fibers);
+        this.hotWrites = new Pace(fibers);
         this.urgentLines = new UrgentLines(fibers);
     }
 
@@ -93,8 +97,9 @@ public final class RequestBudget {
         charge(requests);
     }
 
-    /** S3 caps reads and writes apart, and a proof must not wait behind writes that are all being refused. */
-    Pace paceOf(Errand errand) {
+    /** S3 caps reads, writes and each prefix apart, and a proof must not wait behind requests that are all being refused. */
+    Pace paceOf(Errand errand, boolean hotKey) {
+        if (hotKey) return errand.verb() == Errand.Verb.GET ? hotReads : hotWrites;
         return errand.verb() == Errand.Verb.GET ? reads : writes;
     }
 

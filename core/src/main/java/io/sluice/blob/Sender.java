@@ -25,6 +25,10 @@ record Sender(
     private static final long MAX_PAUSE_MILLIS = 1_000;
     private static final long URGENT_PATIENCE_MILLIS = 1_000;
     private static final long SLOW_BYTES_PER_MILLI = 10_000;
+
+    /** Under a cap that all keys share, the pace lets two in three through, so this many in a row point to the key itself. */
+    private static final int REFUSALS_OF_A_HOT_KEY = 6;
+
     static final long WANTED_CHECK_MILLIS = 500;
 
     Sender givingUp(GiveUp when) {
@@ -43,12 +47,14 @@ record Sender(
                 : Fibers.FOREVER;
         long pause = FIRST_PAUSE_MILLIS;
         long since = fibers.millis();
+        int refusals = 0;
         try (Trouble trouble = watch(errand)) {
             for (int attempt = 1; ; attempt++) {
                 BlobException failure;
+                boolean hot = refusals >= REFUSALS_OF_A_HOT_KEY;
                 try {
                     CompletableFuture<T> answer =
-                            new Attempt<>(this, errand, request, attempt == 1 ? hedge : null).run(patience, since);
+                            new Attempt<>(this, errand, request, attempt == 1 ? hedge : null, hot).run(patience, since);
                     if (answer != null) {
                         T result = fibers.await(answer);
                         if (errand.stores()) onMoved(errand.bytes());
@@ -64,10 +70,15 @@ record Sender(
                 }
                 if (failure.kind() == BlobException.Kind.THROTTLED) {
                     trouble.onThrottled(String.valueOf(failure.getMessage()), fibers.millis());
-                    fibers.sleep(fibers.random().nextLong(FIRST_PAUSE_MILLIS, 3 * FIRST_PAUSE_MILLIS));
-                    continue;
+                    refusals++;
+                    if (trouble.failures() > 0) giveUpIfDue(trouble, failure);
+                    if (!hot) {
+                        fibers.sleep(fibers.random().nextLong(FIRST_PAUSE_MILLIS, 3 * FIRST_PAUSE_MILLIS));
+                        continue;
+                    }
+                } else {
+                    onFailure(trouble, failure);
                 }
-                onFailure(trouble, failure);
                 fibers.sleep(fibers.random().nextLong(pause / 2, pause));
                 pause = Math.min(MAX_PAUSE_MILLIS, pause * 2);
             }
@@ -77,7 +88,7 @@ record Sender(
     /** Exactly one request, whose failure is thrown. */
     <T> T sendOnce(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
         return fibers.await(
-                Objects.requireNonNull(new Attempt<>(this, errand, request, null).run(Fibers.FOREVER, null)));
+                Objects.requireNonNull(new Attempt<>(this, errand, request, null, false).run(Fibers.FOREVER, null)));
     }
 
     void onMoved(long bytes) {
@@ -91,6 +102,10 @@ record Sender(
     /** Notes a failed try, and throws if it is the last. */
     void onFailure(Trouble trouble, BlobException failure) {
         trouble.onFailure(String.valueOf(failure.getMessage()), fibers.millis());
+        giveUpIfDue(trouble, failure);
+    }
+
+    private void giveUpIfDue(Trouble trouble, BlobException failure) {
         int failures = trouble.failures();
         if (giveUp.after(failure.kind(), failures))
             throw new BlobException(failure.kind(), trouble.errand().verb() + " failed: " + failure.getMessage(), null);

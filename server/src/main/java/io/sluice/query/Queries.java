@@ -81,8 +81,7 @@ final class Queries {
     static Query allowingOnlyNegatives(Query query) {
         if (!(query instanceof BooleanQuery bool)
                 || bool.clauses().isEmpty()
-                || bool.getClauses(BooleanClause.Occur.MUST_NOT).size()
-                        < bool.clauses().size()) {
+                || !bool.clauses().stream().allMatch(BooleanClause::isProhibited)) {
             return query;
         }
         return new BooleanQuery.Builder()

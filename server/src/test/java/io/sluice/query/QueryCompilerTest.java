@@ -63,6 +63,10 @@ class QueryCompilerTest {
             {'multi_match': {'query': 'boot leather', 'type': 'cross_fields', 'operator': 'and', 'fields': ['title', 'b*y']}} ; d2
             {'multi_match': {'query': '9'}}                                                 ; d1
             {'bool': {'must_not': {'term': {'active': true}}}}                              ; d1 d2
+            {'bool': {'must_not': [{'term': {'active': true}}, {'term': {'active': true}}]}} ; d1 d2
+            {'bool': {'must_not': [{'term': {'hidden': true}}, {'term': {'banned': true}}]}} ; d0 d1 d2
+            {'bool': {'must_not': {'bool': {'must_not': [{'terms': {'brand': []}}, {'terms': {'stock': []}}]}}}} ;
+            {'query_string': {'query': '-boot -Boot', 'default_field': 'title'}}            ; d0 d1
             {'bool': {'filter': {'function_score': {'field_value_factor': {'field': 'stock'}, 'min_score': 2}}}} ; d1 d2
             {'simple_query_string': {'query': 'sho* + -blue', 'fields': ['title']}}         ; d0
             {'query_string': {'query': 'title:blue-sh*', 'analyze_wildcard': true, 'default_operator': 'and'}} ; d1
