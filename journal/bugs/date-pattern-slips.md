@@ -6,9 +6,9 @@
 
 **Cause.** `DD` is the day of the year, and overruled the month. A quarter was parsed and not used.
 
-**Fix.** Beside a month that has such a day, `DD` is the day of that month. A quarter is its first day. No text that was accepted is refused, so every
-log still replays. Refusing the pattern in new mappings was considered, but would have left existing indices to go on storing wrong dates.
+**Fix.** Beside a month, `YYYY` and `DD` are rewritten to `yyyy` and `dd` (`PatternSlips`), which mends printing too. A quarter is its first day.
+The first fix changed only parsing, and for every index, which [broke old ones](upgrade-changes-readings.md).
 
-**Cost.** Documents indexed before keep their wrong dates, until they are loaded into a new index.
+**Cost.** An index of an earlier release keeps its wrong dates, until its documents are loaded into a new one.
 
-**Test.** Three cases of `DateFormatTest.reads`, which fail without the fix.
+**Test.** `DateFormatTest.reads` and `prints`.

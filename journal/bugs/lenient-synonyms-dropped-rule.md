@@ -9,10 +9,8 @@
 
 **Fix.** `SynonymRules` leaves out only the entry, and reads rules with folded words alone.
 
-Doing so for every stored index would have lost hits: with `telly, box of light => tv` newly in force, a search for `telly` looks for `tv`, which old
-documents lack. Rules that only add words are safe, and apply at once. Rules that replace words apply by the entry only in a filter that this release
-has defined or changed, which a hidden key in its definition says.
+Only a new index reads them so. Letting old ones have the rules that only add words looked safe, and [was not](upgrade-changes-readings.md).
 
-**Cost.** A stored lenient filter has one more key. In an old index, documents indexed before the upgrade lack the synonyms that were dropped.
+**Cost.** An index of an earlier release still lacks those synonyms.
 
-**Test.** `IndexSettingsTest`, for a new and an old definition, and two cases of `AnalyzeRequestTest`. All fail without the fix.
+**Test.** `IndexSettingsTest`, and two cases of `AnalyzeRequestTest`. All fail without the fix.

@@ -29,7 +29,12 @@ final class Attempt<T> {
     private boolean sentAgain;
 
     /** @param hot whether the store seems to refuse this key and not the node, whose other requests must then not slow down */
-    Attempt(Sender sender, Errand errand, Function<BlobStore, CompletableFuture<T>> request, @Nullable Hedge<T> hedge, boolean hot) {
+    Attempt(
+            Sender sender,
+            Errand errand,
+            Function<BlobStore, CompletableFuture<T>> request,
+            @Nullable Hedge<T> hedge,
+            boolean hot) {
         this.sender = sender;
         this.fibers = sender.fibers();
         this.errand = errand;
@@ -62,7 +67,8 @@ final class Attempt<T> {
             // Hot keys go round in turn. If the oldest kept its place, it would take every turn.
             if (hot) pace.awaitTurn(true, fibers.millis(), sender::checkWanted);
             else if (pacedSince != null)
-                pace.awaitTurn(sender.priority() == Priority.URGENT && !errand.isDownload(), pacedSince, sender::checkWanted);
+                pace.awaitTurn(
+                        sender.priority() == Priority.URGENT && !errand.isDownload(), pacedSince, sender::checkWanted);
             long start = fibers.millis();
             tries.add(issue(request));
             if (hedge != null && !sender.budget().underPressure())

@@ -95,8 +95,8 @@ record MultipartUpload(Sender sender, String key, Concatenation content, long pa
 
     /** Starting again would only add to the load of a store that is throttling. */
     private Sender orGivingUp(GiveUp also) {
-        return sender.givingUp((kind, failures) ->
-                (kind != Kind.THROTTLED && also.after(kind, failures)) || sender.giveUp().after(kind, failures));
+        return sender.givingUp((kind, failures) -> (kind != Kind.THROTTLED && also.after(kind, failures))
+                || sender.giveUp().after(kind, failures));
     }
 
     private Errand errand(long bytes) {

@@ -152,7 +152,8 @@ public final class StartCheck {
 
     private void requireChecked(Errand errand, Function<BlobStore, CompletableFuture<String>> sendDamaged) {
         try {
-            requests.givingUp((kind, _) -> kind != Kind.UNKNOWN && kind != Kind.THROTTLED).send(errand, sendDamaged);
+            requests.givingUp((kind, _) -> kind != Kind.UNKNOWN && kind != Kind.THROTTLED)
+                    .send(errand, sendDamaged);
         } catch (BlobException e) {
             // Stores differ in their word for it. One that refuses sound bodies too fails another check.
             if (e.kind() == Kind.DAMAGED || e.kind() == Kind.REFUSED) return;

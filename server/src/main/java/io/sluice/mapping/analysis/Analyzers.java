@@ -32,20 +32,22 @@ public final class Analyzers {
     private static final Map<String, JsonNode> PRESET_FILTERS =
             Map.of("edge_ngram", Json.object().put("type", "edge_ngram").put("max_gram", 1));
 
-    private static final Analyzer LOWERCASE = new Analyzers(Json.object(), 1, 3)
+    private static final Analyzer LOWERCASE = new Analyzers(Json.object(), 1, 3, true)
             .normalizer(options(Json.object().put("filter", "lowercase"), "normalizer"));
 
     private final JsonNode settings;
     private final int maxNgramDiff;
     private final int maxShingleDiff;
+    private final boolean corrected;
     private final Map<String, Analyzer> analyzers = new HashMap<>();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
 
     /** Builds everything in an index's {@code analysis} settings, so that a mistake is found when it is made. */
-    public Analyzers(JsonNode settings, int maxNgramDiff, int maxShingleDiff) {
+    public Analyzers(JsonNode settings, int maxNgramDiff, int maxShingleDiff, boolean corrected) {
         this.settings = settings;
         this.maxNgramDiff = maxNgramDiff;
         this.maxShingleDiff = maxShingleDiff;
+        this.corrected = corrected;
         JsonOptions sections = options(settings, "[analysis]");
         define(sections, "char_filter", (name, _) -> charFilter(Json.MAPPER.valueToTree(name)));
         define(sections, "tokenizer", (name, _) -> tokenizer(Json.MAPPER.valueToTree(name)));
@@ -142,10 +144,12 @@ public final class Analyzers {
     }
 
     private Chain.Filter filter(JsonNode reference, Chain before) {
+        // Only a request can define one inline, so no document was indexed by it.
+        boolean isCorrected = corrected || !reference.isTextual();
         return step(
                 "filter",
-                SynonymRules.mark(reference.deepCopy()),
-                options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff));
+                reference,
+                options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, isCorrected));
     }
 
     private JsonNode definition(String section, JsonNode reference) {

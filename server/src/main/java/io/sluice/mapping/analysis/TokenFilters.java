@@ -49,7 +49,7 @@ final class TokenFilters {
     private TokenFilters() {}
 
     /** @param before the steps ahead of this one, which synonym rules go through too */
-    static Filter create(JsonOptions options, Chain before, int maxNgramDiff, int maxShingleDiff) {
+    static Filter create(JsonOptions options, Chain before, int maxNgramDiff, int maxShingleDiff, boolean corrected) {
         String type = options.requireText("type");
         return switch (type) {
             case "lowercase" -> normalizing(LowerCaseFilter::new);
@@ -119,8 +119,8 @@ final class TokenFilters {
                 normalizing(PatternReplace.read(options, options.flag("all", true))::inTokens)
                         .with(Trait.METERED);
             case "word_delimiter_graph" -> wordDelimiter(options).with(Trait.MULTIPLIES);
-            case "synonym" -> synonyms(options, before, false).with(Trait.MULTIPLIES);
-            case "synonym_graph" -> synonyms(options, before, true).with(Trait.MULTIPLIES);
+            case "synonym" -> synonyms(options, before, false, corrected).with(Trait.MULTIPLIES);
+            case "synonym_graph" -> synonyms(options, before, true, corrected).with(Trait.MULTIPLIES);
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
     }
@@ -192,12 +192,12 @@ final class TokenFilters {
 
     // OpenSearch's [synonym] is Lucene's deprecated filter, whose positions differ from a flattened graph's.
     @SuppressWarnings("deprecation")
-    private static Filter synonyms(JsonOptions options, Chain before, boolean graph) {
+    private static Filter synonyms(JsonOptions options, Chain before, boolean graph, boolean corrected) {
         if (options.get("synonyms_path") != null)
             throw options.error("does not support [synonyms_path]; list them in [synonyms]");
         options.require("synonyms");
         options.onlyDefault("format", "solr");
-        SynonymMap map = SynonymRules.read(options, before);
+        SynonymMap map = SynonymRules.read(options, before, corrected);
         if (map.fst == null) return other(UnaryOperator.identity());
         UnaryOperator<TokenStream> wrap =
                 in -> graph ? new SynonymGraphFilter(in, map, false) : new SynonymFilter(in, map, false);

@@ -12,11 +12,18 @@ public record DateFormat(String pattern, List<DateLayout> layouts) {
     private static final int MAX_LENGTH = 1000;
 
     public static DateFormat of(String pattern) {
+        return of(pattern, true);
+    }
+
+    /** Without {@code corrected} it takes {@code YYYY} and {@code DD} literally and ignores a quarter, as releases before 0.3.0 did. */
+    public static DateFormat of(String pattern, boolean corrected) {
         if (pattern.length() > MAX_LENGTH)
             throw new IllegalArgumentException("a date format may have at most " + MAX_LENGTH + " characters");
         return new DateFormat(
                 pattern,
-                Arrays.stream(pattern.split("\\|\\|", -1)).map(DateLayout::of).toList());
+                Arrays.stream(pattern.split("\\|\\|", -1))
+                        .map(name -> DateLayout.of(name, corrected))
+                        .toList());
     }
 
     public long parse(String text, ZoneId zone, boolean roundUp) {

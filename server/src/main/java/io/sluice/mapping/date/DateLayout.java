@@ -7,7 +7,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -32,7 +31,7 @@ sealed interface DateLayout {
 
     String print(long millis, ZoneId zone);
 
-    static DateLayout of(String name) {
+    static DateLayout of(String name, boolean corrected) {
         return switch (name.startsWith("strict_") ? name.substring("strict_".length()) : name) {
             case "epoch_millis" -> new Epoch(0);
             case "epoch_second" -> new Epoch(3);
@@ -53,7 +52,7 @@ sealed interface DateLayout {
             default -> {
                 try {
                     if (name.isBlank()) throw new IllegalArgumentException("it is empty");
-                    yield Calendar.of(name);
+                    yield corrected ? Calendar.of(PatternSlips.corrected(name), true) : Calendar.of(name);
                 } catch (IllegalArgumentException e) {
                     throw new IllegalArgumentException("Invalid format: [" + name + "]: " + e.getMessage(), e);
                 }
@@ -87,15 +86,19 @@ sealed interface DateLayout {
     }
 
     /** Calendar fields. Those left out of a time are zero, or their largest when rounding up. */
-    record Calendar(DateTimeFormatter parser, DateTimeFormatter printer) implements DateLayout {
+    record Calendar(DateTimeFormatter parser, DateTimeFormatter printer, boolean readsQuarter) implements DateLayout {
         private static final String SECONDS = "uuuu-MM-dd'T'HH:mm:ss";
         private static final String BASIC_SECONDS = "uuuuMMdd'T'HHmmss";
         /** The root locale's names with ISO 8601's weeks, which are Germany's. Its own weeks start on Sunday. */
         private static final Locale ISO_WEEKS = Locale.forLanguageTag("und-u-rg-dezzzz");
 
         static Calendar of(String pattern) {
+            return of(pattern, false);
+        }
+
+        static Calendar of(String pattern, boolean readsQuarter) {
             DateTimeFormatter both = strict(new DateTimeFormatterBuilder().appendPattern(pattern));
-            return new Calendar(both, both);
+            return new Calendar(both, both, readsQuarter);
         }
 
         /** It prints an offset by the pattern, if any, and then reads +01, +0100, +01:00 or none. */
@@ -108,7 +111,8 @@ sealed interface DateLayout {
             if (!offsetPattern.isEmpty()) parser.optionalStart().parseLenient().appendOffset("+HH", "Z");
             return new Calendar(
                     strict(parser),
-                    of(seconds + (fraction ? ".SSS" : "") + offsetPattern).printer());
+                    of(seconds + (fraction ? ".SSS" : "") + offsetPattern).printer(),
+                    false);
         }
 
         static Calendar optionalTime(boolean padded) {
@@ -151,7 +155,7 @@ sealed interface DateLayout {
                     .optionalEnd()
                     .optionalStart()
                     .appendOffset("+HHmm", "Z");
-            return new Calendar(strict(parser), timestamp(SECONDS, true, "XXX").printer());
+            return new Calendar(strict(parser), timestamp(SECONDS, true, "XXX").printer(), false);
         }
 
         private static DateTimeFormatter strict(DateTimeFormatterBuilder builder) {
@@ -190,7 +194,7 @@ sealed interface DateLayout {
             return printer.format(Instant.ofEpochMilli(millis).atZone(zone));
         }
 
-        private static LocalDate date(TemporalAccessor fields) {
+        private LocalDate date(TemporalAccessor fields) {
             LocalDate whole = fields.query(TemporalQueries.localDate());
             if (whole != null) return whole;
             // YYYY is the year of a week, but is often written for yyyy.
@@ -202,21 +206,12 @@ sealed interface DateLayout {
                         .with(week, fields.get(week))
                         .with(ChronoField.DAY_OF_WEEK, get(fields, ChronoField.DAY_OF_WEEK, 1));
             }
-            if (fields.isSupported(ChronoField.DAY_OF_YEAR)) return ofYearDay(year, fields);
+            if (fields.isSupported(ChronoField.DAY_OF_YEAR))
+                return LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
             return LocalDate.of(
                     year,
-                    get(fields, ChronoField.MONTH_OF_YEAR, firstMonth(fields)),
+                    get(fields, ChronoField.MONTH_OF_YEAR, readsQuarter ? firstMonth(fields) : 1),
                     get(fields, ChronoField.DAY_OF_MONTH, 1));
-        }
-
-        /** DD is the day of the year, but is often written for dd. A day that the month does not have stays one of the year. */
-        private static LocalDate ofYearDay(int year, TemporalAccessor fields) {
-            int day = fields.get(ChronoField.DAY_OF_YEAR);
-            long month = fields.isSupported(ChronoField.MONTH_OF_YEAR) ? fields.getLong(ChronoField.MONTH_OF_YEAR) : 0;
-            return ChronoField.MONTH_OF_YEAR.range().isValidValue(month)
-                            && YearMonth.of(year, (int) month).isValidDay(day)
-                    ? LocalDate.of(year, (int) month, day)
-                    : LocalDate.ofYearDay(year, day);
         }
 
         /** Of the quarter, if there is one. */

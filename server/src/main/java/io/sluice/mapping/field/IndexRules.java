@@ -11,7 +11,12 @@ import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
-/** The index settings that bear on mappings and queries. */
+/**
+ * The index settings that bear on mappings and queries.
+ *
+ * @param corrected whether synonym rules and date patterns are read as they have been since 0.3.0. An older index keeps the
+ *     reading by which its documents were indexed, or searches would stop finding them.
+ */
 public record IndexRules(
         Analyzers analyzers,
         long analysisHash,
@@ -20,18 +25,23 @@ public record IndexRules(
         boolean coerce,
         boolean ignoreMalformed,
         int maxTerms,
-        List<String> defaultFields) {
+        List<String> defaultFields,
+        boolean corrected) {
+    /** The setting that says so. An index gets it when it is created, and users neither see nor set it. */
+    public static final String CORRECTED = "corrected";
 
     public static IndexRules of(ObjectNode settings) {
         JsonOptions index = group(settings, "");
         JsonOptions mapping = group(settings, "/mapping");
         List<String> defaultFields = group(settings, "/query").words("default_field");
         JsonNode analysis = Objects.requireNonNullElse(index.get("analysis"), Json.object());
+        boolean corrected = index.flag(CORRECTED, false);
         return new IndexRules(
                 new Analyzers(
                         analysis,
                         index.integer("max_ngram_diff", 1, 0, Integer.MAX_VALUE),
-                        index.integer("max_shingle_diff", 3, 0, Integer.MAX_VALUE)),
+                        index.integer("max_shingle_diff", 3, 0, Integer.MAX_VALUE),
+                        corrected),
                 StringHelper.murmurhash3_x64_128(new BytesRef(analysis.toString()))[0],
                 group(settings, "/mapping/total_fields").integer("limit", 1000, 0, Integer.MAX_VALUE),
                 // A mapping nests twice for each level, and the catalog that holds it must stay readable.
@@ -39,7 +49,8 @@ public record IndexRules(
                 mapping.flag("coerce", true),
                 mapping.flag("ignore_malformed", false),
                 index.integer("max_terms_count", 65_536, 1, Integer.MAX_VALUE),
-                defaultFields.isEmpty() ? List.of("*") : defaultFields);
+                defaultFields.isEmpty() ? List.of("*") : defaultFields,
+                corrected);
     }
 
     private static JsonOptions group(ObjectNode settings, String pointer) {

@@ -19,14 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An instant, kept as epoch milliseconds. */
 final class MappedDate extends MappedNumber {
+    private final boolean corrected;
     private final DateFormat format;
     private final DateFormat printFormat;
 
     MappedDate(FieldSpec spec) {
         super(spec);
-        format = DateFormat.of(spec.options().text("format", DateFormat.DEFAULT));
+        corrected = spec.rules().corrected();
+        format = DateFormat.of(spec.options().text("format", DateFormat.DEFAULT), corrected);
         String print = spec.options().text("print_format");
-        printFormat = print == null ? format : DateFormat.of(print);
+        printFormat = print == null ? format : DateFormat.of(print, corrected);
     }
 
     @Override
@@ -107,7 +109,7 @@ final class MappedDate extends MappedNumber {
     private DateMath dates(@Nullable String pattern, @Nullable String timeZone) {
         try {
             return new DateMath(
-                    pattern == null ? format : DateFormat.of(pattern),
+                    pattern == null ? format : DateFormat.of(pattern, corrected),
                     timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone));
         } catch (DateTimeException e) {
             throw new IllegalArgumentException("unknown time zone [" + timeZone + "]", e);

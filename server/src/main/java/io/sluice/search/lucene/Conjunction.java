@@ -73,8 +73,7 @@ final class Conjunction {
         Collection<Query> optional = bool.getClauses(Occur.SHOULD);
         Collection<Query> filters = bool.getClauses(Occur.FILTER);
         // One with only exclusions matches nothing.
-        if (optional.isEmpty())
-            return !bool.clauses().stream().allMatch(BooleanClause::isProhibited);
+        if (optional.isEmpty()) return !bool.clauses().stream().allMatch(BooleanClause::isProhibited);
         if (filters.isEmpty()) return true;
         if (!filters.stream().allMatch(FilterClause.class::isInstance)) return false;
         return bool.getMinimumNumberShouldMatch() > 0

@@ -13,7 +13,6 @@ class DateFormatTest {
             YYYY-MM-dd,                       2024-03-15,               2024-03-15T00:00:00Z
             YYYY-MM-DD,                       2020-03-05,               2020-03-05T00:00:00Z
             yyyy-MM-DD HH:mm,                 2020-12-31 10:11,         2020-12-31T10:11:00Z
-            YYYY-MM-DD,                       2020-03-65,               2020-03-05T00:00:00Z
             yyyy-DDD,                         2020-005,                 2020-01-05T00:00:00Z
             yyyy-QQ,                          2020-03,                  2020-07-01T00:00:00Z
             YYYY-ww,                          2024-10,                  2024-03-04T00:00:00Z
@@ -29,6 +28,20 @@ class DateFormatTest {
             """)
     void reads(String format, String text, Instant expected) {
         assertThat(Instant.ofEpochMilli(DateFormat.of(format).parse(text, ZoneOffset.UTC, false)))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            YYYY-MM-DD,       2020-03-05T00:00:00Z, 2020-03-05
+            YYYY-MM-dd,       2024-12-30T00:00:00Z, 2024-12-30
+            YYYY-ww,          2024-12-30T00:00:00Z, 2025-01
+            MM DDD,           2020-03-05T00:00:00Z, 03 065
+            DD 'DD of' MM,    2020-03-05T00:00:00Z, 05 DD of 03
+            YYYY-DD 'M',      2020-03-05T00:00:00Z, 2020-65 M
+            """, quoteCharacter = '"')
+    void printsWhatASlipMeans(String format, Instant instant, String expected) {
+        assertThat(DateFormat.of(format).print(instant.toEpochMilli(), ZoneOffset.UTC))
                 .isEqualTo(expected);
     }
 

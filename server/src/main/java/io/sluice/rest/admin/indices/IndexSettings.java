@@ -11,7 +11,7 @@ import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Meter;
-import io.sluice.mapping.analysis.SynonymRules;
+import io.sluice.mapping.field.IndexRules;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
     static IndexSettings of(IndexMetadata index) {
         SortedMap<String, JsonNode> values = new TreeMap<>();
         flatten("", index.settings(), values);
-        values.keySet().removeIf(name -> name.endsWith("." + SynonymRules.MARK));
+        values.remove(IndexRules.CORRECTED);
         values.put(Setting.SHARDS, new TextNode(String.valueOf(index.shards())));
         values.put(Setting.REPLICAS, new TextNode(String.valueOf(index.replicas())));
         return new IndexSettings(values);
@@ -84,9 +84,9 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
 
     /** An index with these settings and no aliases. */
     IndexMetadata newIndex(String name, String uuid, long createdMillis, ObjectNode mappings) {
+        ObjectNode own = Json.object().put(IndexRules.CORRECTED, "true");
         return applyTo(
-                new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, Json.object(), mappings, 0, Json.object()),
-                Schema::ofNew);
+                new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, own, mappings, 0, Json.object()), Schema::ofNew);
     }
 
     /** The index with these changes to its settings. */
@@ -118,7 +118,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         long refreshMillis = TimeValues.parse(Setting.REFRESH, valueOrDefault(Setting.REFRESH))
                 .toMillis();
         ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
-        SynonymRules.mark(index.settings(), rest);
+        if (index.settings().has(IndexRules.CORRECTED)) rest.put(IndexRules.CORRECTED, "true");
         boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
         Schema schema = newAnalysis
                 ? Meter.forTexts().run(() -> compiler.apply(rest, index.mappings()))

@@ -3,12 +3,16 @@ package io.sluice.rest.admin.indices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.mapping.AnalyzeRequest;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedField;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class IndexSettingsTest {
@@ -26,15 +30,43 @@ class IndexSettingsTest {
                 .isEqualTo(json(ANALYSIS).get("analysis"));
     }
 
-    /** Its documents hold the word {@code telly}, which a search for {@code tv} would not find. */
+    /** Its documents were indexed without those rules, and searches must go on finding them. */
     @Test
-    void oneFromAnEarlierReleaseReplacesNoMoreWordsUntilItIsChanged() {
-        IndexMetadata old =
-                new IndexMetadata("items", "uuid", 0, 1, 1, 1000, json(ANALYSIS), Json.object(), 1, Json.object());
-        assertThat(tokens(old)).containsExactlyInAnyOrder("sofa", "couch", "telly", "mother");
-        IndexMetadata another = updated(old.withClosed(true), "{'analysis.filter.other.type': 'trim'}");
-        assertThat(tokens(updated(another, ANALYSIS))).contains("telly");
-        assertThat(tokens(updated(another, ANALYSIS.replace("mum", "mom")))).contains("tv");
+    void anIndexOfAnEarlierReleaseGoesOnLeavingOutWholeRules() {
+        IndexMetadata old = ofAnEarlierRelease(ANALYSIS, "{}");
+        assertThat(tokens(old)).containsExactlyInAnyOrder("sofa", "telly", "mother");
+        assertThat(tokens(updated(old.withClosed(true), "{'analysis.filter.other.type': 'trim'}")))
+                .containsExactlyInAnyOrder("sofa", "telly", "mother");
+    }
+
+    @Test
+    void anIndexOfAnEarlierReleaseKeepsARuleThatFoldsToAStopWord() {
+        IndexMetadata old = ofAnEarlierRelease("""
+                {'analysis': {'analyzer': {'default': {'tokenizer': 'standard', 'filter': ['fold', 'stop', 'same']}},
+                  'filter': {'fold': {'type': 'asciifolding', 'preserve_original': 'true'},
+                    'same': {'type': 'synonym', 'synonyms': ['thé, sofa']}}}}""", "{}");
+        assertThat(tokens(old)).contains("thé");
+    }
+
+    @Test
+    void onlyANewIndexCorrectsADatePattern() {
+        String mappings = "{'properties': {'day': {'type': 'date', 'format': 'YYYY-MM-DD'}}}";
+        IndexMetadata old = ofAnEarlierRelease("{}", mappings);
+        IndexMetadata created = IndexSettings.parse(json("{}")).newIndex("items", "uuid", 0, json(mappings));
+        assertThat(fifthOfMarch(updated(old, "{'refresh_interval': '2s'}"))).isEqualTo("2020-01-05T00:00:00Z");
+        assertThat(fifthOfMarch(updated(created, "{'refresh_interval': '2s'}"))).isEqualTo("2020-03-05T00:00:00Z");
+        assertThat(IndexSettings.of(created).values()).containsOnlyKeys("number_of_shards", "number_of_replicas");
+    }
+
+    private static String fifthOfMarch(IndexMetadata index) {
+        MappedField day = Objects.requireNonNull(
+                Schema.of(index.settings(), index.mappings()).field("day"));
+        return Instant.ofEpochMilli(day.format(null, null).docValue(new TextNode("2020-03-05"), () -> 0))
+                .toString();
+    }
+
+    private static IndexMetadata ofAnEarlierRelease(String settings, String mappings) {
+        return new IndexMetadata("items", "uuid", 0, 1, 1, 1000, json(settings), json(mappings), 1, Json.object());
     }
 
     private static IndexMetadata updated(IndexMetadata index, String settings) {
