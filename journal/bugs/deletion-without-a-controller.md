@@ -6,7 +6,7 @@
 
 **Cause.** A primary released a deleted shard only when a layout dropped it.
 
-**Fix.** It also does so when the catalog lists the shard as deleted. A writer that ends for another reason still needs a controller, as any failover does: taking its own terms back could undo a failover that it has not heard of.
+**Fix.** It also does so when the catalog lists the shard as deleted. A writer that ends for another reason [takes its own terms back](writer-ends-without-a-controller.md).
 
 **Cost.** None.
 

@@ -43,6 +43,11 @@ public interface CatalogService {
         return 0;
     }
 
+    /** False if another node may have become a live member without this one hearing of it. No change is acknowledged then. */
+    default boolean knowsMembers() {
+        return true;
+    }
+
     /** Completes with a catalog that was the latest at some instant after this call. Concurrent calls share a read. */
     CompletableFuture<Catalog> refresh();
 
@@ -65,7 +70,7 @@ public interface CatalogService {
      * A change that is stored.
      *
      * @param acknowledged whether every live node confirmed that it has it
-     * @param missesAbsent whether an absent node did not, which may be running all the same
+     * @param missesAbsent whether an absent node did not, which may be running all the same, or one that this node does not know of
      */
     record Change(boolean acknowledged, boolean missesAbsent) {
         public Change(boolean acknowledged) {

@@ -47,6 +47,9 @@ public final class SharedCatalog implements CatalogService {
 
         /** Whether it is taken to be in the others' audience, live or absent. */
         boolean isKnown();
+
+        /** See {@link CatalogService#knowsMembers}. */
+        boolean knowsMembers();
     }
 
     /** Changes that were stored together are told together. */
@@ -114,6 +117,12 @@ public final class SharedCatalog implements CatalogService {
     public long leaseMillis() {
         Footing known = footing;
         return known != null && known.isKnown() ? LEASE_MILLIS : 0;
+    }
+
+    @Override
+    public boolean knowsMembers() {
+        Footing known = footing;
+        return known == null || known.knowsMembers();
     }
 
     /** Without one, a node that has joined is taken to stay a member. */
@@ -197,12 +206,15 @@ public final class SharedCatalog implements CatalogService {
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
         var absent = Broadcast.call(transport, nodes.absent(), CHANGED, message);
         fibers.waitFor(absent, ABSENT_PATIENCE_MILLIS);
+        Footing known = footing;
         return new Change(
                 !nodes.live().isEmpty()
                         && confirmations(fibers.await(live)) == nodes.live().size(),
-                !nodes.absent().isEmpty()
-                        && (!absent.isDone()
-                                || confirmations(absent.join()) < nodes.absent().size()));
+                (known != null && !known.isLiveMember())
+                        || (!nodes.absent().isEmpty()
+                                && (!absent.isDone()
+                                        || confirmations(absent.join())
+                                                < nodes.absent().size())));
     }
 
     private static long confirmations(Map<String, byte[]> replies) {

@@ -11,4 +11,9 @@ public interface ClusterView {
 
     /** The listener runs after each new layout, and must not block. */
     void onChange(Consumer<Layout> listener);
+
+    /** Whether there is no controller, as far as the bucket shows, and none has counted this node out. */
+    default boolean isUnled() {
+        return false;
+    }
 }

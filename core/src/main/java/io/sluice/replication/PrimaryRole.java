@@ -33,6 +33,9 @@ final class PrimaryRole implements Takeover.Order {
     /** Long enough for the controller to see the failure and choose another node. */
     private static final long FAILED_MILLIS = 5_000;
 
+    /** A node that a controller has failed over has read by then that it is counted out. */
+    private static final long UNLED_MILLIS = 3_000;
+
     private final NodeContext node;
     private final ShardId shard;
     private final Follower follower;
@@ -43,6 +46,11 @@ final class PrimaryRole implements Takeover.Order {
     private final Changes layouts;
     private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
     private long highestTerm;
+    private long wonTerm;
+
+    /** A term of its own that it replaces without an order. */
+    private long resumedTerm;
+
     private @Nullable Tenure tenure;
     private @Nullable Writer claimant;
 
@@ -69,7 +77,7 @@ final class PrimaryRole implements Takeover.Order {
         while (order() != null) {
             if (orderIsVoid()) {
                 enter(NodeStatus.PrimaryState.ORDER_VOID);
-                layouts.await(() -> order() == null || !orderIsVoid(), Fibers.FOREVER);
+                awaitOrder();
                 continue;
             }
             enter(NodeStatus.PrimaryState.TAKING_OVER);
@@ -84,6 +92,18 @@ final class PrimaryRole implements Takeover.Order {
                 enter(NodeStatus.PrimaryState.FAILED);
                 layouts.await(() -> order() == null, FAILED_MILLIS);
             }
+        }
+    }
+
+    /**
+     * With no controller to repeat the order, the last one stands against the term that it won. The owner record is read before
+     * that is replaced, so a shard that another node has taken meanwhile stays there.
+     */
+    private void awaitOrder() {
+        while (order() != null && orderIsVoid()) {
+            layouts.await(
+                    () -> order() == null || !orderIsVoid(), highestTerm == wonTerm ? UNLED_MILLIS : Fibers.FOREVER);
+            if (node.cluster().isUnled() && !node.host().isDeleted(shard)) resumedTerm = wonTerm;
         }
     }
 
@@ -109,7 +129,7 @@ final class PrimaryRole implements Takeover.Order {
     @Override
     public boolean awaitsRelease() {
         Layout.Assignment order = order();
-        return order != null && order.handOver();
+        return order != null && order.handOver() && highestTerm != resumedTerm;
     }
 
     @Override
@@ -146,6 +166,7 @@ final class PrimaryRole implements Takeover.Order {
         Owner owner = won.owner().value();
         highestTerm = owner.term();
         if (owner.isTombstone()) throw new CancellationException("its index is deleted");
+        wonTerm = owner.term();
         LOG.info(
                 "claimed {} in term {} with {} bytes of log to replay",
                 shard,
@@ -190,7 +211,7 @@ final class PrimaryRole implements Takeover.Order {
 
     private boolean orderIsVoid() {
         Layout.Assignment order = order();
-        return order != null && highestTerm > order.replacesTerm();
+        return order != null && highestTerm > Math.max(order.replacesTerm(), resumedTerm);
     }
 
     private void enter(NodeStatus.PrimaryState next) {

@@ -9,6 +9,7 @@ public final class FakeView implements ClusterView {
     private final String name;
     private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
     private volatile Layout layout = Layout.NONE;
+    private volatile boolean unled;
 
     public FakeView(String name) {
         this.name = name;
@@ -33,5 +34,14 @@ public final class FakeView implements ClusterView {
     @Override
     public void onChange(Consumer<Layout> listener) {
         listeners.add(listener);
+    }
+
+    public void setUnled(boolean next) {
+        unled = next;
+    }
+
+    @Override
+    public boolean isUnled() {
+        return unled;
     }
 }

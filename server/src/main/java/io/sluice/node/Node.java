@@ -175,7 +175,7 @@ final class Node {
                 fibers,
                 bucket,
                 transport,
-                cluster,
+                new OwnView(cluster, standing),
                 host,
                 options.cleanupGrace.toMillis(),
                 NodeContext.PACK_BYTES,

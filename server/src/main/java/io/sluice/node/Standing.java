@@ -82,9 +82,8 @@ final class Standing implements SharedCatalog.Footing {
         Layout layout = cluster.layout();
         if (layout.epoch() == 0) return State.JOINING;
         if (isProbed()) return layout.isAlive(self.name()) ? State.MEMBER : State.ABSENT;
-        Reading last = reading;
-        Roll roll = last == null ? null : last.roll();
-        if (roll != null && new Stamp(roll.epoch(), roll.version()).isAfter(Stamp.of(layout))) {
+        Roll roll = newerRoll();
+        if (roll != null) {
             Roll.Entry own = roll.entry(self.name());
             if (own == null || !own.alive()) return State.ABSENT;
             if (own.incarnation() != 0 && own.incarnation() != self.incarnation()) return State.REPLACED;
@@ -104,6 +103,23 @@ final class Standing implements SharedCatalog.Footing {
             case MEMBER, UNLED -> true;
             case JOINING, UNSURE, ABSENT, REPLACED -> false;
         };
+    }
+
+    /** A roll that was read within the lease was read after any change that has waited the lease out. */
+    @Override
+    public boolean knowsMembers() {
+        if (isProbed()) return true;
+        Reading last = reading;
+        return last != null && last.sentAt().ageMillis() < CatalogService.LEASE_MILLIS && newerRoll() == null;
+    }
+
+    /** The last one that it read, if that comes from a layout which has not reached this node. */
+    private @Nullable Roll newerRoll() {
+        Reading last = reading;
+        Roll roll = last == null ? null : last.roll();
+        return roll != null && new Stamp(roll.epoch(), roll.version()).isAfter(Stamp.of(cluster.layout()))
+                ? roll
+                : null;
     }
 
     /** Refreshes wait for copies by their node's name, so a process that may have lost it may miss them. */

@@ -127,14 +127,14 @@ public final class CatalogEditor {
 
     private void tellUntil(
             CompletableFuture<Boolean> acknowledged, CatalogService.Change last, CompletableFuture<?> leasesOver) {
-        if (last.acknowledged() && last.missesAbsent()) {
-            var _ = leasesOver.thenRunAsync(() -> acknowledged.complete(true));
-        } else if (last.acknowledged()) {
+        if (last.acknowledged() && last.missesAbsent() && !leasesOver.isDone()) {
+            var _ = leasesOver.thenRunAsync(() -> tellUntil(acknowledged, last, leasesOver));
+        } else if (last.acknowledged() && catalogs.knowsMembers()) {
             acknowledged.complete(true);
         } else if (!acknowledged.isDone()) {
             BEFORE_TELLING_AGAIN.execute(() -> catalogs.update(UnaryOperator.identity())
-                    .whenComplete(
-                            (next, failure) -> tellUntil(acknowledged, failure == null ? next : last, leasesOver)));
+                    .whenComplete((next, failure) -> tellUntil(
+                            acknowledged, failure == null ? next : new CatalogService.Change(false), leasesOver)));
         }
     }
 

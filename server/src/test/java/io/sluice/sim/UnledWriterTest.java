@@ -1,0 +1,89 @@
+package io.sluice.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.Layout;
+import io.sluice.id.ShardId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A primary's term ends while its node hears no controller. */
+final class UnledWriterTest {
+    private static final ShardId KEPT = new ShardId("kept", 0);
+    private static final ShardId TAKEN = new ShardId("taken", 0);
+
+    private final World world = new World(1);
+    private final SimBucket bucket = new SimBucket();
+    private final SimNetwork network = new SimNetwork(world);
+    private final List<SimNode> nodes = new ArrayList<>();
+    private final Promises promises = new Promises(world, bucket, nodes, List.of(KEPT, TAKEN));
+    private final Clients clients = new Clients(world, nodes, promises, 0);
+    private final SimNode first = start("first");
+    private final SimNode second = start("second");
+
+    @BeforeEach
+    void writeToBoth() {
+        bucket.observe(promises);
+        order(first, 0, KEPT, TAKEN);
+        world.runFor(3_000);
+        write(KEPT, first);
+        write(TAKEN, first);
+    }
+
+    @Test
+    void aSealedWriterTakesBackOnlyWhatNobodyElseHas() {
+        order(second, 1, TAKEN);
+        world.runFor(30_000);
+        assertThat(promises.history(KEPT).ownerTerm)
+                .as("a controller may yet give it away")
+                .isOne();
+
+        first.view().setUnled(true);
+        world.runFor(30_000);
+        write(KEPT, first);
+        write(TAKEN, second);
+        assertThat(promises.history(KEPT).ownerTerm).isEqualTo(2);
+        assertThat(promises.history(TAKEN).ownerTerm).isEqualTo(2);
+    }
+
+    @Test
+    void aPrimaryThatFailsIsOpenedAgainEachTime() {
+        first.view().setUnled(true);
+        for (int failures = 1; failures <= 2; failures++) {
+            first.run().primaries.get(KEPT).link().fail(new IOException("a file is damaged"));
+            world.runFor(15_000);
+            assertThat(promises.history(KEPT).latest().operations.cardinality()).isEqualTo(failures);
+            write(KEPT, first);
+        }
+    }
+
+    private void write(ShardId shard, SimNode node) {
+        CompletableFuture<Void> write =
+                clients.write(shard, node.run().primaries.get(shard));
+        world.runUntil(write::isDone, 2_000);
+        assertThat(write).isCompleted();
+    }
+
+    private SimNode start(String name) {
+        var settings = new SimNode.Settings(20_000, 2_000, 1 << 20, 1 << 20, 1 << 20);
+        nodes.add(new SimNode(world, name, settings, bucket, network, promises, _ -> false));
+        return nodes.getLast();
+    }
+
+    /** No other node hears of it. */
+    private static void order(SimNode node, long replacesTerm, ShardId... shards) {
+        SortedMap<ShardId, Layout.Assignment> assignments = new TreeMap<>();
+        for (ShardId shard : shards)
+            assignments.put(shard, new Layout.Assignment(node.name(), replacesTerm, false, List.of(), List.of()));
+        Layout.Member member = new Layout.Member(node.name(), "", "", "", true, false);
+        Layout layout = new Layout(1, 1, "", new TreeMap<>(Map.of(node.name(), member)), assignments);
+        node.fibers().deliver(0, () -> node.view().accept(layout));
+    }
+}
