@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** A short run of the whole checker. */
+/** A short run of the whole checker, and the one test on real processes that has the optimizing compiler. */
 final class CheckIT {
     @Test
     void promisesHoldThroughFailovers(@TempDir Path directory) {
@@ -18,11 +18,11 @@ final class CheckIT {
                 .execute(
                         "--dir=" + directory,
                         "--seed=1",
-                        "--duration=25s",
+                        "--duration=60s",
                         "--nodes=3",
                         "--shards=2",
                         "--rate=60",
-                        "--faults=kill,zombie,move,hostile_store");
+                        "--faults=kill,zombie,move,hostile_store,calm");
 
         assertThat(exitCode).as("the verdict, which is printed above").isZero();
     }

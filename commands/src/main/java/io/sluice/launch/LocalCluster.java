@@ -69,6 +69,12 @@ public final class LocalCluster {
         }
     }
 
+    /** Gives a new directory these members, and starts none of them. */
+    public void define(List<Member> members) throws IOException {
+        Files.createDirectories(directory);
+        exclusively(() -> save(members));
+    }
+
     /** Stops the nodes, then what they depend on. */
     public void down() throws IOException, InterruptedException {
         stop(nodes(), "TERM", DOWN_LIMIT);

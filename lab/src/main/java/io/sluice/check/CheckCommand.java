@@ -4,6 +4,7 @@ import static io.sluice.option.Arguments.require;
 
 import io.sluice.check.fault.FaultKind;
 import io.sluice.check.fault.Faults;
+import io.sluice.check.fault.Machine;
 import io.sluice.check.fault.Rig;
 import io.sluice.check.history.Event;
 import io.sluice.check.history.HistoryFile;
@@ -18,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
@@ -39,8 +39,7 @@ import picocli.CommandLine.Option;
                 "Starts a cluster, breaks it under load, and judges what clients and the store saw against each promise.",
         subcommands = {RecordCommand.class, ExtractCommand.class, JudgeCommand.class})
 public final class CheckCommand implements Callable<Integer> {
-    /** The promise is "about ten". */
-    private static final int CLEANUP_GRACE_PERIODS = 20;
+    private static final int CLEANUP_GRACE_PERIODS = 10;
 
     private static final int RESTING_GRACE_PERIODS = 3;
 
@@ -70,6 +69,12 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--without", split = ",", description = "Faults to leave out.")
     private List<FaultKind> without = new ArrayList<>();
 
+    @Option(
+            names = "--quick-compiler",
+            description =
+                    "Run the nodes without the optimizing compiler. That spares cores, and misses bugs of its making.")
+    private boolean quickCompiler;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         load.validate();
@@ -81,9 +86,10 @@ public final class CheckCommand implements Callable<Integer> {
         say("seed " + load.seed + ", evidence in " + directory);
         try (PortBlock ports = port == 0 ? PortBlock.reserve() : null;
                 HistoryFile history = new HistoryFile(clients);
+                Machine machine = new Machine(directory, history);
                 Rig rig = new Rig(directory, history)) {
             run(rig, history, ports == null ? port : ports.first());
-            awaitCleanup(rig, history, limits);
+            awaitCleanup(rig, machine, history, limits);
             try (HistoryFile stored = new HistoryFile(store)) {
                 rig.storeEvents().forEach(stored::add);
             }
@@ -106,8 +112,8 @@ public final class CheckCommand implements Callable<Integer> {
                         "--processors=2",
                         // Searches then take the paths of large segments, and from eight nodes on those of large
                         // clusters.
-                        "--java-opts=-XX:TieredStopAtLevel=1 -Dsluice.relay.groups=2 -Dsluice.search.eager="
-                                + (load.seed % 4 != 0),
+                        "--java-opts=-Dsluice.relay.groups=2 -Dsluice.search.eager=" + (load.seed % 4 != 0)
+                                + (quickCompiler ? " -XX:TieredStopAtLevel=1" : ""),
                         "--node-arg=--cleanup-grace=" + grace.toMillis() + "ms",
                         "--node-arg=--replace-after=15s",
                         "--node-arg=--slow-start=10s",
@@ -122,13 +128,18 @@ public final class CheckCommand implements Callable<Integer> {
         say("healed; waiting for recovery");
         rig.reviveCrashed();
         clients.audit();
+        clients.outwaitLostViews();
     }
 
-    private void awaitCleanup(Rig rig, HistoryFile history, Limits limits) throws IOException, InterruptedException {
+    /** Time in which the machine is overloaded does not count, up to as much again. */
+    private void awaitCleanup(Rig rig, Machine machine, HistoryFile history, Limits limits)
+            throws IOException, InterruptedException {
         say("waiting for cleanup");
         long start = HistoryFile.now();
-        Instant deadline = Instant.now().plus(grace.multipliedBy(CLEANUP_GRACE_PERIODS));
-        while (Instant.now().isBefore(deadline) && !isCleanAndAtRest(rig, limits)) Thread.sleep(grace);
+        long allowed = CLEANUP_GRACE_PERIODS * limits.grace();
+        long overloadedBefore = machine.overloadedMicros();
+        while (HistoryFile.now() - start < allowed + Math.min(allowed, machine.overloadedMicros() - overloadedBefore)
+                && !isCleanAndAtRest(rig, limits)) Thread.sleep(grace.dividedBy(3));
         history.add(new Event.Quiet(start, HistoryFile.now(), rig.unfinishedUploads()));
         for (Http node : rig.nodes())
             node.metric("sluice_request_memory_used_bytes")

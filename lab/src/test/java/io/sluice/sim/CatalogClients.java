@@ -127,7 +127,7 @@ final class CatalogClients {
         record.watch(
                 run,
                 () -> run.catalog.update(change),
-                (call, _) -> record.add(new Event.Step(call, RULES.name(), step)));
+                (call, _) -> record.add(new Event.Step(call, RULES.name(), step, false)));
     }
 
     private void writeNewField(LuceneNode.Run run) {

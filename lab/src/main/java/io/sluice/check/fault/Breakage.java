@@ -39,6 +39,29 @@ record Breakage(Rig rig) {
 
     String paused(String name, Meanwhile meanwhile) throws IOException, InterruptedException {
         if (!rig.claim(List.of(name))) return "";
+        String done = pause(name, meanwhile);
+        rig.release(List.of(name));
+        return done;
+    }
+
+    /**
+     * A node is paused, and wakes to find another process under its name. Its clients stay with it. It should then exit, so
+     * that is no crash. At the end both are killed, and the first starts again.
+     */
+    String replaced(String name, Meanwhile beforeTwin, Meanwhile besideTwin) throws IOException, InterruptedException {
+        if (!rig.claim(List.of(name))) return "";
+        long start = HistoryFile.now();
+        String done = pause(name, () -> beforeTwin.run() + rig.twins.start(rig.cluster.member(name)));
+        done += besideTwin.run();
+        rig.twins.kill(name);
+        rig.cluster.kill(name);
+        rig.history.add(new Event.Replaced(name, start, HistoryFile.now()));
+        rig.launch(List.of(name));
+        rig.release(List.of(name));
+        return done;
+    }
+
+    private String pause(String name, Meanwhile meanwhile) throws IOException, InterruptedException {
         rig.cluster.pause(name);
         // The signal takes a moment to reach every thread.
         Thread.sleep(200);
@@ -46,7 +69,6 @@ record Breakage(Rig rig) {
         String more = meanwhile.run();
         rig.history.add(new Event.Pause(name, start, HistoryFile.now()));
         rig.cluster.resume(name);
-        rig.release(List.of(name));
         return "paused " + name + ". " + more;
     }
 

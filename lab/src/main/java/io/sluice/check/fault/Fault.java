@@ -102,8 +102,20 @@ final class Fault {
                         "{\"keyPattern\": \"\", \"rps\": %d}".formatted(nodes.size() * random.nextInt(1, 6)),
                         () -> hold(10, 25));
             case ZONE_LOSS -> loseZone();
-            case ROLLING_RESTART, LAME_WRITER, FLOOD -> throw new IllegalArgumentException(kind + " runs alone");
+            case SLOW_JOIN -> joinSlowly(node);
+            case REPLACED_NODE -> breakage.replaced(node, () -> hold(6, 10), () -> hold(8, 12));
+            case CALM, ROLLING_RESTART, LAME_WRITER, FLOOD -> throw new IllegalArgumentException(kind + " runs alone");
         };
+    }
+
+    /** A node starts, on its own disk or a new one, with its clients and the store. The cluster is out of its reach. */
+    private String joinSlowly(String node) throws IOException, InterruptedException {
+        Breakage.DiskChange disk = random.nextBoolean() ? Disks::wipe : _ -> {};
+        return breakage.cut(List.of(node), concat(coordinators, nodes), true, () -> {
+            String killed = breakage.killed(List.of(node), disk, () -> "");
+            for (int waited = 0; waited < 30 && rig.admin(node).get("/").call().status() <= 0; waited++) hold(0.9, 1);
+            return killed + hold(10, 20);
+        });
     }
 
     /** Every third node is killed, or cut off from everything but clients. */

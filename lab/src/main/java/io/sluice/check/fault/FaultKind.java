@@ -30,12 +30,15 @@ public enum FaultKind {
     LARGE_READS,
     LOW_CAP,
     ZONE_LOSS,
+    SLOW_JOIN,
+    REPLACED_NODE,
+    CALM,
     ROLLING_RESTART,
     LAME_WRITER,
     FLOOD;
 
     /** Whether it waits for a healthy cluster, and no other fault runs beside it. */
     boolean runsAlone() {
-        return this == ROLLING_RESTART || this == LAME_WRITER || this == FLOOD;
+        return this == CALM || this == ROLLING_RESTART || this == LAME_WRITER || this == FLOOD;
     }
 }

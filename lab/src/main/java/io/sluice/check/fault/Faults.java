@@ -41,6 +41,8 @@ public final class Faults implements AutoCloseable {
         SplittableRandom random = new SplittableRandom(seed);
         List<FaultKind> deck = new ArrayList<>(kinds);
         Collections.shuffle(deck, random);
+        // Early, so that a short run judges healthy copies too, and not first, when the nodes are still compiling.
+        if (deck.remove(FaultKind.CALM)) deck.add(Math.min(1, deck.size()), FaultKind.CALM);
         for (int lane = 0; lane < LANES && !deck.isEmpty(); lane++) {
             boolean first = lane == 0;
             List<FaultKind> order =

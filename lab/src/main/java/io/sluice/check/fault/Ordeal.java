@@ -41,11 +41,19 @@ final class Ordeal {
         if (!awaitHealth()) return "";
         Fault fault = new Fault(rig, random, over);
         return switch (kind) {
+            case CALM -> calm(fault);
             case ROLLING_RESTART -> restartInTurn(fault);
             case LAME_WRITER -> lameWriter(fault);
             case FLOOD -> flood(fault);
             default -> throw new IllegalArgumentException(kind + " shares the cluster");
         };
+    }
+
+    private String calm(Fault fault) throws InterruptedException {
+        long start = HistoryFile.now();
+        fault.hold(12, 16);
+        rig.history.add(new Event.Calm(start, HistoryFile.now()));
+        return "no fault. ";
     }
 
     private String restartInTurn(Fault fault) throws IOException, InterruptedException {

@@ -36,6 +36,7 @@ public final class Rig implements Closeable {
     final LocalCluster cluster;
     final Network network;
     final WallClocks clocks;
+    final Twins twins;
     final HistoryFile history;
     private final Path directory;
     private final Path journal;
@@ -53,6 +54,7 @@ public final class Rig implements Closeable {
         cluster = new LocalCluster(directory);
         network = new Network(port -> SocketOwners.find(cluster.nodes(), port));
         clocks = new WallClocks(directory);
+        twins = new Twins(directory, network);
         journal = directory.resolve("store-journal.jsonl");
     }
 
@@ -165,6 +167,7 @@ public final class Rig implements Closeable {
 
     private void killAll() {
         try {
+            twins.killAll();
             cluster.killAll();
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException("cannot stop the cluster", e);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.id.CheckpointId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a client saw, that the store did, or that was done to the cluster. */
@@ -128,9 +129,23 @@ public sealed interface Event {
         public static final int PAGE = 5;
     }
 
-    /** A request that, if applied, leaves a mark that no other does: an id in an index, or a name in the catalog. */
-    record Attempt(Call call, String scope, String mark) implements Event {
+    /** The ids of a scroll's page, and those that the same request got when it was sent again. */
+    record PageAgain(Call call, List<String> first, List<String> again) implements Event {}
+
+    /** A 5xx for any request or part of one, whether or not it is recorded otherwise. */
+    record ServerError(Call call, String request) implements Event {}
+
+    /**
+     * A request that, if applied, leaves a mark that no other does: an id in an index, or a name in the catalog.
+     *
+     * @param binding whether it got {@code "acknowledged": true}
+     */
+    record Attempt(Call call, String scope, String mark, boolean binding) implements Event {
         public static final String CATALOG = "catalog";
+
+        public Attempt(Call call, String scope, String mark) {
+            this(call, scope, mark, false);
+        }
     }
 
     /**
@@ -141,11 +156,15 @@ public sealed interface Event {
      */
     record Reading(Call call, String scope, long completeUntil, Map<String, Integer> marks) implements Event {}
 
-    /** One try at a numbered change: of an index's rules, or of an alias to that generation. */
-    record Step(Call call, String scope, int number) implements Event {}
+    /**
+     * One try at a numbered change: of an index's rules, or of an alias to that generation.
+     *
+     * @param binding whether it got {@code "acknowledged": true}
+     */
+    record Step(Call call, String scope, int number, boolean binding) implements Event {}
 
-    /** A search of an alias, with the hits that it found of each generation. */
-    record AliasRead(Call call, String alias, Map<Integer, Integer> documents) implements Event {
+    /** A search or get by an alias, with how many documents it asked for, and how many it found of each generation. */
+    record AliasRead(Call call, String alias, int wanted, Map<Integer, Integer> documents) implements Event {
         /** In each generation. */
         public static final int DOCUMENTS = 12;
     }
@@ -158,6 +177,35 @@ public sealed interface Event {
     }
 
     record Forbidden(Call call, Ban ban, String target) implements Event {}
+
+    /** An acknowledged close, block or change of aliases, which left no way to write to that index. It is never undone. */
+    record Barrier(Call call, String change, String indexUuid) implements Event {}
+
+    /**
+     * The only {@code _delete_by_query} of an index, with {@code conflicts=proceed}, and the ids around it.
+     *
+     * @param deleted as its answer says
+     * @param matches what a search found just before
+     * @param rewritten the ids that were written meanwhile so as not to match, and whether that was acknowledged
+     */
+    record Purge(
+            Call call,
+            String index,
+            long deleted,
+            Set<String> before,
+            Set<String> matches,
+            Map<String, Boolean> rewritten,
+            Set<String> after)
+            implements Event {}
+
+    /** A second process ran under the name of a node that had been paused. */
+    record Replaced(String node, long start, long end) implements Event {}
+
+    /** A healthy cluster was left without faults. */
+    record Calm(long start, long end) implements Event {}
+
+    /** The machine itself had no processor to spare, or its disk stood still. */
+    record Overload(long start, long end) implements Event {}
 
     /** A node of a healthy cluster was stopped with SIGTERM, and started again. No other fault ran until the end. */
     record PlannedStop(String node, long start, long end) implements Event {}

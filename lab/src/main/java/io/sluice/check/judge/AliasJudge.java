@@ -20,7 +20,7 @@ record AliasJudge(List<Step> swaps, Verdict verdict, Limits limits) {
         int newest = highest(swap -> !limits.before(call.end(), swap.call().start()));
         boolean whole = read.documents().size() == 1
                 && read.documents().entrySet().stream()
-                        .allMatch(generation -> generation.getValue() == AliasRead.DOCUMENTS
+                        .allMatch(generation -> generation.getValue() == read.wanted()
                                 && generation.getKey() >= oldest
                                 && generation.getKey() <= newest);
         verdict.check(Rule.ONE_GENERATION, whole, read, "from generation " + oldest + " to " + newest);

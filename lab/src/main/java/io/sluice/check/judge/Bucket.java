@@ -45,6 +45,7 @@ final class Bucket {
     private final Map<String, Slot> seals = new HashMap<>();
     private final Map<String, Timeline> timelines = new TreeMap<>();
     private final Map<String, List<Use>> uses = new HashMap<>();
+    private long lastDeletion;
 
     /** @param stored in the order of the store's commits */
     Bucket(List<Stored> stored, List<Manifest> manifests, Verdict verdict, Limits limits) {
@@ -73,6 +74,19 @@ final class Bucket {
     @Nullable
     Slot sealOf(String writer) {
         return seals.get(writer);
+    }
+
+    /** When an operation of that index last became durable, or 0. */
+    long lastLoggedIn(String indexUuid) {
+        return timelines.entrySet().stream()
+                .filter(shard -> shard.getKey().startsWith(indexUuid + "."))
+                .mapToLong(shard -> shard.getValue().lastLoggedAt())
+                .max()
+                .orElse(0);
+    }
+
+    long lastDeletion() {
+        return lastDeletion;
     }
 
     /** The objects that a clean bucket would not hold. */
@@ -206,6 +220,7 @@ final class Bucket {
     private void delete(Delete delete) {
         Stored object = objects.remove(delete.key());
         if (object == null) return;
+        if (!delete.probesTheStore()) lastDeletion = delete.time();
         verdict.check(Rule.SEALS_ARE_FINAL, !isPermanent(object), delete);
         for (Use use : Objects.requireNonNullElse(uses.remove(delete.key()), List.<Use>of())) {
             if (use.timeline.deleted()) continue;

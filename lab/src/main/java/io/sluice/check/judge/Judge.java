@@ -12,6 +12,8 @@ import io.sluice.check.history.Event.Selection;
 import io.sluice.check.history.Event.Step;
 import io.sluice.check.history.Event.View;
 import io.sluice.check.history.Event.Write;
+import io.sluice.check.judge.HealthyCopyJudge.Stretch;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +30,7 @@ public final class Judge {
     private final List<Event> events;
     private final Limits limits;
     private final Verdict verdict = new Verdict();
+    private final FailureJudge failures = new FailureJudge(verdict);
     private final Map<String, Ledger> ledgers = new TreeMap<>();
     private final Map<String, List<Doc>> contents = new HashMap<>();
 
@@ -93,9 +96,13 @@ public final class Judge {
         for (Search search : all(Search.class)) {
             boolean ok = search.call().status() == 200;
             verdict.count(ok ? "searches_answered" : "searches_unanswered");
-            if (!ok) WriteJudge.judgeFailure(search.call(), verdict);
+            if (!ok) failures.judge(search.call());
         }
-        new SearchJudge(this::ledger, this::hits, verdict, limits)
+        all(Event.ServerError.class).forEach(failures::judge);
+        all(Event.PageAgain.class)
+                .forEach(page ->
+                        verdict.check(Rule.PAGE_IS_REPEATED, page.first().equals(page.again()), page));
+        new SearchJudge(this::ledger, this::hits, namesakes(), verdict, limits)
                 .judge(answered, all(Write.class), all(Event.Refresh.class));
     }
 
@@ -103,7 +110,7 @@ public final class Judge {
         SelectionJudge judge = new SelectionJudge(this::ledger, verdict);
         for (Selection selection : all(Selection.class)) {
             if (selection.call().status() == 200) judge.judge(selection);
-            else WriteJudge.judgeFailure(selection.call(), verdict);
+            else failures.judge(selection.call());
         }
         all(Event.Ranking.class).forEach(judge::judge);
     }
@@ -118,6 +125,7 @@ public final class Judge {
         grouped(AliasRead.class, AliasRead::alias)
                 .forEach((alias, reads) ->
                         reads.forEach(new AliasJudge(steps.getOrDefault(alias, List.of()), verdict, limits)::judge));
+        all(Event.Purge.class).forEach(new PurgeJudge(verdict)::judge);
         for (Event.Forbidden write : all(Event.Forbidden.class)) {
             Rule rule = switch (write.ban()) {
                 case DELETED_INDEX -> Rule.DELETED_TAKES_NO_WRITE;
@@ -132,13 +140,16 @@ public final class Judge {
         // Without the store's part, its rules stay unjudged.
         if (all(Event.Stored.class).isEmpty()) return;
         Bucket bucket = bucket();
-        StoreJudge judge = new StoreJudge(bucket, all(Event.Pause.class), verdict, limits);
+        StoreJudge judge = new StoreJudge(bucket, all(Event.Pause.class), namesakes(), verdict, limits);
         for (Write write : all(Write.class)) {
             Revision revision = write.revision();
             if (revision != null)
                 judge.judge(write, revision, ledger(write.change().shard()));
         }
         answered.forEach(search -> search.views().forEach(view -> judge.judge(search, view)));
+        all(Event.Barrier.class).forEach(judge::judge);
+        HealthyCopyJudge copies = new HealthyCopyJudge(bucket, all(Event.Overload.class), verdict, limits);
+        healthyStretches().forEach(stretch -> copies.judge(stretch, answered));
         for (Event.Quiet quiet : all(Event.Quiet.class)) {
             List<String> garbage = bucket.garbage();
             verdict.check(
@@ -147,8 +158,23 @@ public final class Judge {
                     quiet,
                     garbage.size() + " objects",
                     garbage.stream().limit(20).toList());
-            verdict.keepHighest("cleanup_ms", (quiet.end() - quiet.start()) / Limits.MILLI);
+            verdict.keepHighest("cleanup_ms", Math.max(0, bucket.lastDeletion() - quiet.start()) / Limits.MILLI);
         }
+    }
+
+    private List<Stretch> healthyStretches() {
+        List<Stretch> stretches = new ArrayList<>();
+        for (Event event : events) {
+            switch (event) {
+                case Event.Calm(long start, long end) -> stretches.add(new Stretch(start, end, Set.of()));
+                case Event.PlannedStop(String node, long start, long end) ->
+                    stretches.add(new Stretch(start, end, Set.of(node)));
+                case Event.Lame(String node, long start, long end) ->
+                    stretches.add(new Stretch(start, end, Set.of(node)));
+                default -> {}
+            }
+        }
+        return stretches;
     }
 
     private void judgeRun() {
@@ -159,11 +185,17 @@ public final class Judge {
         ServiceJudge service = new ServiceJudge(all(Write.class), all(Get.class), all(Search.class), verdict);
         all(Event.PlannedStop.class).forEach(service::judge);
         all(Event.Lame.class).forEach(service::judge);
+        all(Event.Calm.class).forEach(calm -> service.judge(calm, all(Event.Overload.class)));
         all(Event.Held.class)
                 .forEach(held ->
                         verdict.check(Rule.MEMORY_IS_RETURNED, held.bytes() <= Limits.IDLE_REQUEST_BYTES, held));
         all(Event.Crash.class).forEach(crash -> verdict.check(Rule.NO_CRASH, false, crash));
         all(Event.Fault.class).forEach(_ -> verdict.count("faults"));
+        all(Event.Overload.class).forEach(_ -> verdict.count("overloaded_seconds"));
+    }
+
+    private Namesakes namesakes() {
+        return new Namesakes(all(Event.Replaced.class));
     }
 
     private Bucket bucket() {

@@ -18,7 +18,8 @@ record MarkJudge(List<Attempt> attempts, List<Step> steps, Verdict verdict, Limi
             if (wasRefused(attempt) && !readings.isEmpty())
                 verdict.check(Rule.REFUSED_CHANGES_NOTHING, showing.isEmpty(), attempt);
             for (Reading reading : readings) {
-                if (call.status() / 100 == 2 && limits.before(call.end(), reading.completeUntil()))
+                long completeUntil = attempt.binding() ? reading.call().start() : reading.completeUntil();
+                if (call.status() / 100 == 2 && limits.before(call.end(), completeUntil))
                     verdict.check(
                             Rule.ACKNOWLEDGED_STAYS,
                             reading.marks().containsKey(attempt.mark()),
@@ -57,9 +58,9 @@ record MarkJudge(List<Attempt> attempts, List<Step> steps, Verdict verdict, Limi
                 "as bits, indexed with the steps " + seen + "; must have " + must + " and may have " + may);
     }
 
-    /** Another node than the one that acknowledged a step may have been cut off, and may serve for a while without it. */
+    /** A step that was stored but not acknowledged binds only its own node, until the others' lists are too old to use. */
     static boolean isKnownTo(Call request, Step step, Limits limits) {
-        long delay = request.node().equals(step.call().node()) ? 0 : Limits.CATALOG_AGE;
+        long delay = step.binding() || request.node().equals(step.call().node()) ? 0 : Limits.CATALOG_AGE;
         return step.call().status() == 200 && limits.before(step.call().end() + delay, request.start());
     }
 }

@@ -24,13 +24,20 @@ final class SearchJudge {
 
     private final Function<String, Ledger> ledgers;
     private final Function<View, List<Doc>> hits;
+    private final Namesakes namesakes;
     private final Verdict verdict;
     private final Limits limits;
     private final Map<Copy, Highwater> served = new HashMap<>();
     private final Map<String, Highwater> refreshed = new HashMap<>();
     private final Map<State, View> firstViews = new HashMap<>();
 
-    SearchJudge(Function<String, Ledger> ledgers, Function<View, List<Doc>> hits, Verdict verdict, Limits limits) {
+    SearchJudge(
+            Function<String, Ledger> ledgers,
+            Function<View, List<Doc>> hits,
+            Namesakes namesakes,
+            Verdict verdict,
+            Limits limits) {
+        this.namesakes = namesakes;
         this.ledgers = ledgers;
         this.hits = hits;
         this.verdict = verdict;
@@ -59,7 +66,8 @@ final class SearchJudge {
         for (Search search : searches) {
             verdict.check(Rule.WHOLE_ANSWER, isWhole(search), search);
             for (View view : search.views()) {
-                judgeOrder(search, view);
+                if (!namesakes.mayHaveAnswered(search, view)) judgeOrder(search, view);
+                judgeRecency(search, view);
                 judgeState(search, view);
             }
         }
@@ -96,8 +104,11 @@ final class SearchJudge {
                 search,
                 copy.before(start).evidence());
         copy.add(search.call().end(), rank, search);
+    }
 
-        Highwater.Mark refresh = refreshed(view.shard()).before(start);
+    private void judgeRecency(Search search, View view) {
+
+        Highwater.Mark refresh = refreshed(view.shard()).before(search.call().start());
         if (refresh.value() >= 0 && search.query().maxStalenessMillis() == 0)
             verdict.check(Rule.REFRESH_IS_VISIBLE, view.maxSeqNo() >= refresh.value(), search, refresh);
         Long token = search.query().token().get(view.shard());

@@ -1,5 +1,6 @@
 package io.sluice.check.judge;
 
+import io.sluice.check.history.Event.Barrier;
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Delete;
 import io.sluice.check.history.Event.Owner;
@@ -13,9 +14,9 @@ import io.sluice.check.judge.Timeline.Published;
 import java.util.List;
 
 /** Holds what clients were told against what the store had at the time. */
-record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits limits) {
-    /** The 10 s count from when a primary sets out to publish, which is up to a refresh and a flush after the write. */
-    private static final long LONGEST_STALL = Limits.STALENESS + 3 * Limits.SECOND;
+record StoreJudge(Bucket bucket, List<Pause> pauses, Namesakes namesakes, Verdict verdict, Limits limits) {
+    /** The refresh interval and 10 s, on a clock that may run 1% slow. */
+    private static final long LONGEST_UNPUBLISHED = (Limits.SECOND + Limits.STALENESS) * 101 / 100;
 
     void judge(Write write, Revision revision, Ledger ledger) {
         Call call = write.call();
@@ -41,24 +42,30 @@ record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits lim
                 first,
                 seal);
 
-        long since = call.start() - LONGEST_STALL;
-        Highwater.Mark old = ledger.acknowledged.before(since);
-        boolean hadWork = old.value() >= 0 && limits.before(call.end(), timeline.publishedAt(old.value()));
-        long next = timeline.firstPublicationAfter(since - limits.clocks());
+        Highwater.Mark old = ledger.acknowledged.before(call.start() - LONGEST_UNPUBLISHED);
         verdict.check(
                 Rule.STALLED_PRIMARY_REFUSES,
-                !hadWork || !limits.before(call.end(), next),
+                old.value() < 0 || !limits.before(call.end(), timeline.publishedAt(old.value())),
                 write,
                 old,
-                "nothing published until " + next);
+                "published at " + timeline.publishedAt(old.value()));
 
-        // Republishing old states must not satisfy the rule above. The first may already be on its way.
+        // The first publication may already be on its way.
         long second = timeline.firstPublicationAfter(timeline.firstPublicationAfter(call.end() + limits.clocks()));
         verdict.check(
                 Rule.PUBLISHED_IN_TURN,
                 timeline.publishedAt(revision.seqNo()) <= second,
                 write,
                 "missing from the publication at " + second);
+    }
+
+    void judge(Barrier barrier) {
+        long last = bucket.lastLoggedIn(barrier.indexUuid());
+        verdict.check(
+                Rule.NOTHING_PASSES_A_BARRIER,
+                !limits.before(barrier.call().end(), last),
+                barrier,
+                "a write reached the log at " + last);
     }
 
     void judge(Search search, View view) {
@@ -91,6 +98,7 @@ record StoreJudge(Bucket bucket, List<Pause> pauses, Verdict verdict, Limits lim
         // Copies never go backward, so this one was at this checkpoint or an earlier one until the search began.
         Delete loss = timeline.firstLoss(view.checkpoint());
         boolean lost = loss != null
+                && !namesakes.mayHaveAnswered(search, view)
                 && limits.before(loss.time(), search.readAt())
                 && timeline.wasLive(view.node(), supersededAt, loss.time());
         verdict.check(Rule.KEPT_FOR_LIVE_COPY, !lost, search, loss);

@@ -37,6 +37,7 @@ final class Timeline {
 
     private final NavigableMap<Long, List<String>> lists = new TreeMap<>();
     private final NavigableMap<CheckpointId, Delete> losses = new TreeMap<>();
+    private long lastLoggedAt;
 
     @Nullable
     Owner owner() {
@@ -63,6 +64,11 @@ final class Timeline {
 
     void log(Logged record, long time) {
         unindexed.add(new Durable(record, time));
+        if (!record.seqNos().isEmpty()) lastLoggedAt = Math.max(lastLoggedAt, time);
+    }
+
+    long lastLoggedAt() {
+        return lastLoggedAt;
     }
 
     void list(long time, List<String> copies) {
@@ -109,6 +115,13 @@ final class Timeline {
     Published firstFrom(long term) {
         var first = published.ceilingEntry(new CheckpointId(term, 0));
         return first == null ? null : first.getValue();
+    }
+
+    /** Whether every head in a span listed a copy. */
+    boolean wasListed(String node, long from, long to) {
+        Long first = lists.floorKey(from);
+        return first != null
+                && lists.subMap(first, true, to, true).values().stream().allMatch(copies -> copies.contains(node));
     }
 
     /** Whether a copy was live all through a span: listed, or dropped from the list less than 10 s before. */

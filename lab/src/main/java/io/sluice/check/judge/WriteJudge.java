@@ -29,7 +29,7 @@ record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
             } else if (call.error().startsWith("document_missing")) {
                 judgeRefusal(write, state -> !exists(state));
             } else {
-                judgeFailure(call, verdict);
+                new FailureJudge(verdict).judgeWrite(call);
             }
         }
     }
@@ -51,14 +51,8 @@ record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
                     get,
                     ledger.historyOf(get.id()).get(latest));
         } else {
-            judgeFailure(call, verdict);
+            new FailureJudge(verdict).judge(call);
         }
-    }
-
-    /** The checker sends only valid requests, so no other 4xx is right, such as that the index does not exist. */
-    static void judgeFailure(Call call, Verdict verdict) {
-        verdict.check(Rule.DOCUMENTED_STATUS, call.status() <= 0 || call.status() == 429 || call.status() >= 500, call);
-        if (call.status() == 500) verdict.count("internal_errors");
     }
 
     /** A bulk's items share their node and times, and are recorded in the order that they were sent. */

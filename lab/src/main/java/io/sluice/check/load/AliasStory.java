@@ -14,7 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 
-/** Builds an index, swaps an alias over to it and deletes the one before, again and again, while the alias is searched. */
+/** Builds an index, swaps an alias over to it and deletes the one before, again and again, while the alias is read. */
 final class AliasStory {
     private static final int READERS = 2;
 
@@ -34,7 +34,10 @@ final class AliasStory {
             try {
                 build(0);
                 swap(0, "");
-                for (int i = 0; i < READERS; i++) readers.execute(this::read);
+                for (int i = 0; i < READERS; i++) {
+                    readers.execute(this::search);
+                    readers.execute(this::get);
+                }
                 for (int generation = 1; generation == 1 || !errands.ending(); generation++) replace(generation);
             } finally {
                 reading = false;
@@ -57,9 +60,9 @@ final class AliasStory {
     }
 
     private void block(String index) {
-        Http node = errands.anyNode();
-        if (Errands.send(node, "PUT", "/" + index + "/_settings?timeout=5s", "{'blocks.write': true}")
-                .ok()) writeDespite(Event.Ban.WRITE_BLOCK, node, index);
+        Http node = errands.unreadyOrAnyNode();
+        Answer answer = Errands.send(node, "PUT", "/" + index + "/_settings?timeout=5s", "{'blocks.write': true}");
+        if (answer.ok()) writeDespite(Event.Ban.WRITE_BLOCK, answer.acknowledged() ? errands.anyNode() : node, index);
     }
 
     private void writeDespite(Event.Ban ban, Http node, String index) {
@@ -87,7 +90,7 @@ final class AliasStory {
         errands.insist(
                 node -> {
                     Answer answer = Errands.send(node, "POST", "/_aliases?timeout=5s", body);
-                    errands.history.add(new Step(answer.call(), alias, generation));
+                    errands.history.add(new Step(answer.call(), alias, generation, answer.acknowledged()));
                     // An earlier try may have left nothing to remove.
                     return answer.call().status() == 404
                             ? node.get("/" + index(generation) + "/_alias/" + alias)
@@ -96,7 +99,7 @@ final class AliasStory {
                 Answer::ok);
     }
 
-    private void read() {
+    private void search() {
         while (reading) {
             Answer answer = Errands.send(
                     errands.anyNode(),
@@ -106,8 +109,19 @@ final class AliasStory {
             Map<Integer, Integer> documents = new TreeMap<>();
             for (JsonNode hit : answer.body().at("/hits/hits"))
                 documents.merge(hit.at("/fields/generation/0").asInt(-1), 1, Integer::sum);
-            errands.history.add(new AliasRead(answer.call(), alias, documents));
+            errands.history.add(new AliasRead(answer.call(), alias, AliasRead.DOCUMENTS, documents));
             Errands.pause(150);
+        }
+    }
+
+    /** A get takes a log interval, so with so short a pause one is nearly always on its way when an index is removed. */
+    private void get() {
+        while (reading) {
+            Answer answer = errands.anyNode().get("/" + alias + "/_doc/0");
+            Map<Integer, Integer> documents =
+                    answer.ok() ? Map.of(answer.body().at("/_source/generation").asInt(-1), 1) : Map.of();
+            errands.history.add(new AliasRead(answer.call(), alias, 1, documents));
+            Errands.pause(answer.ok() ? 10 : 150);
         }
     }
 

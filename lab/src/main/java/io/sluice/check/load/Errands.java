@@ -47,7 +47,9 @@ final class Errands {
     Errands(String recorder, HistoryFile history, List<Http> nodes) {
         this.recorder = recorder;
         this.history = history;
-        this.nodes = nodes.stream().map(node -> node.withPatience(PATIENCE)).toList();
+        this.nodes = nodes.stream()
+                .map(node -> node.withPatience(PATIENCE).recordingErrors(history))
+                .toList();
     }
 
     /** Stories finish what they have begun, by the deadline. */
@@ -66,6 +68,14 @@ final class Errands {
 
     Http anyNode() {
         return Traffic.any(nodes, ThreadLocalRandom.current());
+    }
+
+    /** One that answers but is not ready, if there is one. It is the likeliest to acknowledge a change that it told to nobody. */
+    Http unreadyOrAnyNode() {
+        return nodes.stream()
+                .filter(node -> node.withPatience(PAUSE).status("/_ready") == 503)
+                .findFirst()
+                .orElseGet(this::anyNode);
     }
 
     /** Quotes in the body are single. */
@@ -101,7 +111,7 @@ final class Errands {
         Answer answer = insist(
                 node -> node.send("DELETE", "/" + index, ""),
                 next -> next.ok() || next.call().status() == 404);
-        return answer.body().path("acknowledged").asBoolean();
+        return answer.acknowledged();
     }
 
     /** Indexes sources by id, and gives each item's call. It goes by an alias, so that a late one creates no index. */
@@ -131,10 +141,14 @@ final class Errands {
 
     /** Records the ids that a query finds, each with its score, as a reading of a scope. */
     Answer read(Http node, String index, String query, String scope, long completeUntil) {
-        Answer answer = send(
-                node, "POST", "/" + index + "/_search", "{'size': 10000, '_source': false, 'query': " + query + "}");
+        Answer answer = search(node, index, query);
         if (answer.ok()) history.add(new Reading(answer.call(), scope, completeUntil, marks(answer)));
         return answer;
+    }
+
+    static Answer search(Http node, String index, String query) {
+        return send(
+                node, "POST", "/" + index + "/_search", "{'size': 10000, '_source': false, 'query': " + query + "}");
     }
 
     static Map<String, Integer> marks(Answer search) {

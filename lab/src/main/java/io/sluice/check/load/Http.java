@@ -23,6 +23,8 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Times a request. It never sends a write twice, and never throws: a failure is a status. */
@@ -51,6 +53,11 @@ public final class Http {
             return call.status() / 100 == 2;
         }
 
+        /** Whether a change to the catalog binds every node from now on. */
+        boolean acknowledged() {
+            return ok() && body.path("acknowledged").asBoolean();
+        }
+
         /** The call with the outcome of one item of a bulk, if the bulk was answered. */
         Call callOfItem(int position) {
             return ok() ? part(item(position)).call() : call;
@@ -68,6 +75,18 @@ public final class Http {
                     part);
         }
 
+        /** Its 5xx, or those of its parts: a bulk's items, an msearch's answers, or the failures of a deletion by query. */
+        private Stream<Call> serverErrors() {
+            Stream<JsonNode> parts = Stream.of(
+                            body.path("items").valueStream().flatMap(JsonNode::valueStream),
+                            body.path("responses").valueStream(),
+                            body.path("failures").valueStream())
+                    .flatMap(nodes -> nodes);
+            return (ok() || body.has("failures") ? parts.map(node -> part(node).call()) : Stream.of(call))
+                    .filter(part -> part.status() >= 500)
+                    .distinct();
+        }
+
         JsonNode item(int position) {
             return ok() ? body.path("items").required(position).elements().next() : body;
         }
@@ -77,20 +96,23 @@ public final class Http {
     private final String url;
     private final Duration patience;
     private final Session session;
+    private final Consumer<Event.ServerError> onServerError;
 
     public Http(String name, String url) {
         this(name, url, PATIENCE);
     }
 
     public Http(String name, String url, Duration patience) {
-        this(name, url, patience, Session.PLAIN);
+        this(name, url, patience, Session.PLAIN, _ -> {});
     }
 
     public Http(String name, String url, Session session) {
-        this(name, url, PATIENCE, session);
+        this(name, url, PATIENCE, session, _ -> {});
     }
 
-    private Http(String name, String url, Duration patience, Session session) {
+    private Http(
+            String name, String url, Duration patience, Session session, Consumer<Event.ServerError> onServerError) {
+        this.onServerError = onServerError;
         this.session = session;
         this.name = name;
         this.url = url;
@@ -102,7 +124,12 @@ public final class Http {
     }
 
     Http withPatience(Duration other) {
-        return new Http(name, url, other, session);
+        return new Http(name, url, other, session, onServerError);
+    }
+
+    /** The same node, each of whose 5xx is recorded. */
+    Http recordingErrors(HistoryFile history) {
+        return new Http(name, url, patience, session, history::add);
     }
 
     public Answer get(String path) {
@@ -115,12 +142,20 @@ public final class Http {
             var response = exchange(request(method, path, body).build());
             long end = HistoryFile.now();
             JsonNode json = Json.MAPPER.readTree(response.body());
-            return new Answer(new Call(name, start, end, response.statusCode(), error(json)), json);
+            Answer answer = new Answer(new Call(name, start, end, response.statusCode(), error(json)), json);
+            answer.serverErrors()
+                    .forEach(call -> onServerError.accept(new Event.ServerError(call, method + " " + path)));
+            return answer;
         } catch (IOException | InterruptedException e) {
             if (e instanceof InterruptedException) Thread.currentThread().interrupt();
             int status = e instanceof ConnectException ? Event.NOT_SENT : Event.NO_ANSWER;
             return new Answer(new Call(name, start, HistoryFile.now(), status, e.toString()), Json.object());
         }
+    }
+
+    /** Of an answer that is no error, whatever its status. */
+    int status(String path) {
+        return new Http(name, url, patience, session, _ -> {}).get(path).call().status();
     }
 
     /** An answer that is not JSON. */
@@ -186,7 +221,7 @@ public final class Http {
 
     /** The error in an answer or a bulk item, or nothing. */
     static String error(JsonNode answer) {
-        JsonNode error = answer.path("error");
+        JsonNode error = answer.path(answer.has("cause") ? "cause" : "error");
         if (error.isMissingNode()) return "";
         String text = error.path("type").asText() + ": " + error.path("reason").asText();
         return text.substring(0, Math.min(text.length(), ERROR_CHARS));

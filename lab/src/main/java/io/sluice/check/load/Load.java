@@ -44,9 +44,9 @@ public final class Load {
     private boolean changesCatalog = true;
 
     /** Creates and fills the indices. The name must be unique among the recorders of a run. */
-    public Load(String name, HistoryFile history, List<Http> nodes, int shards) {
+    public Load(String name, HistoryFile history, List<Http> cluster, int shards) {
         this.history = history;
-        this.nodes = nodes;
+        nodes = cluster.stream().map(node -> node.recordingErrors(history)).toList();
         busy = Shard.create(nodes.getFirst(), BUSY_INDEX, shards);
         idle = Shard.create(nodes.getFirst(), IDLE_INDEX, 1);
         client = new Client(history, Stream.concat(busy.stream(), idle.stream()).toList());
@@ -106,7 +106,9 @@ public final class Load {
                 new AliasStory(errands, random.split())::run,
                 new RefusalStory(errands, random.split())::run,
                 new DeletionStory(errands, random.split())::run,
-                new SnapshotStory(errands, random.split())::run)) {
+                new SnapshotStory(errands, random.split())::run,
+                new BarrierStory(errands, random.split())::run,
+                new PurgeStory(errands, random.split())::run)) {
             requests.execute(() -> {
                 try {
                     story.run();
@@ -136,6 +138,11 @@ public final class Load {
             if (trouble.isEmpty()) trouble = audit(node, idle);
         }
         history.add(new Event.Audit(start, HistoryFile.now(), trouble + stuckStory));
+    }
+
+    /** Call it after the audit, before cleanup is timed. */
+    public void outwaitLostViews() throws InterruptedException {
+        Thread.sleep(Duration.between(Instant.now(), searcher.lostViewsEnd()));
     }
 
     /** Returns what does not work yet, or nothing. */

@@ -81,7 +81,7 @@ final class RefusalStory {
         Answer answer = Errands.send(
                 errands.anyNode(), request.method(), fill.apply(request.path()), fill.apply(request.body()));
         Call call = request.path().endsWith("_bulk") ? answer.callOfItem(1) : answer.call();
-        errands.history.add(new Attempt(call, Attempt.CATALOG, mark));
+        errands.history.add(new Attempt(call, Attempt.CATALOG, mark, answer.acknowledged()));
     }
 
     private Answer read(Http node) {

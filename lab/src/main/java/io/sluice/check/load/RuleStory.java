@@ -134,7 +134,7 @@ final class RuleStory {
     private Answer change(Http node, int step, String endpoint, String body) {
         Answer answer =
                 Errands.send(node, "PUT", "/" + index + "/" + endpoint + "?timeout=5s", body.replace("#", "" + step));
-        errands.history.add(new Step(answer.call(), index, step));
+        errands.history.add(new Step(answer.call(), index, step, answer.acknowledged()));
         return answer;
     }
 

@@ -18,6 +18,7 @@ import io.sluice.check.load.Http.Answer;
 import io.sluice.id.CheckpointId;
 import io.sluice.json.Json;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,10 +37,15 @@ import java.util.stream.Collectors;
 final class Searcher {
     private static final int WHOLE = 10_000;
     private static final int PAGE = 70;
+    private static final int TRIES_OF_A_PAGE = 4;
+
+    /** The keep-alive that is asked for, and the 30 s for which the shards' nodes outwait a node that is lost. */
+    private static final Duration LIFE_OF_A_LOST_VIEW = Duration.ofSeconds(20 + 30);
 
     private final HistoryFile history;
     private final Set<String> recordedContents = ConcurrentHashMap.newKeySet();
     private final Consumer<Seen> onSeen;
+    private volatile Instant lostViewsEnd = Instant.EPOCH;
 
     Searcher(HistoryFile history, Consumer<Seen> onSeen) {
         this.history = history;
@@ -112,7 +119,10 @@ final class Searcher {
     void searchLater(Supplier<Http> nodes, List<Shard> all, Duration delay, Question question) {
         Answer opened =
                 nodes.get().send("POST", "/" + all.getFirst().index() + "/_search/point_in_time?keep_alive=20s", "");
-        if (!opened.ok()) return;
+        if (!opened.ok()) {
+            noteLostView();
+            return;
+        }
         String id = opened.body().required("pit_id").asText();
         ObjectNode pit = Json.object().put("id", id);
         LockSupport.parkNanos(delay.toNanos());
@@ -123,26 +133,63 @@ final class Searcher {
         readPages(opened.call(), all, ask.apply(body), last -> ask.apply(body.set("search_after", last.get("sort"))));
         Answer selected = ask.apply(question.toBody().set("pit", pit));
         if (!isLost(selected)) record(all, question, selected);
-        nodes.get()
+        Answer cleared = nodes.get()
                 .send(
                         "DELETE",
                         "/_search/point_in_time",
                         Json.object().put("pit_id", id).toString());
+        if (!cleared.body().at("/pits/0/successful").asBoolean()) noteLostView();
     }
 
-    /** Scrolls through a whole index, with a pause and another node for each page. */
-    void scroll(Supplier<Http> nodes, List<Shard> all, Duration pause, boolean sorted) {
+    /**
+     * Scrolls through a whole index, with a pause and another node for each page.
+     *
+     * @param losesAnswer whether to ask for a page again, as if its answer had been lost
+     */
+    void scroll(Supplier<Http> nodes, List<Shard> all, Duration pause, boolean sorted, BooleanSupplier losesAnswer) {
         ObjectNode body = body(fixed(all), PAGE);
         body.putArray("sort").add(sorted ? "listed" : "_doc");
         Answer first = nodes.get().send("POST", path(all) + "&scroll=20s", body.toString());
         ObjectNode scroll = Json.object().set("scroll_id", first.body().path("_scroll_id"));
         readPages(first.call(), all, first, _ -> {
             LockSupport.parkNanos(pause.toNanos());
-            Answer page = nodes.get().send("POST", "/_search/scroll?scroll=20s", scroll.toString());
+            Answer page = nextPage(nodes, scroll);
+            if (page.ok() && losesAnswer.getAsBoolean()) {
+                Answer lost = page;
+                page = nextPage(nodes, scroll);
+                if (page.ok()) history.add(new Event.PageAgain(page.call(), ids(lost), ids(page)));
+            }
             if (page.ok()) scroll.set("scroll_id", page.body().required("_scroll_id"));
             return page;
         });
-        if (first.ok()) nodes.get().send("DELETE", "/_search/scroll", scroll.toString());
+        Answer last = first.ok() ? nodes.get().send("DELETE", "/_search/scroll", scroll.toString()) : first;
+        if (last.body().path("num_freed").asInt() == 0) noteLostView();
+    }
+
+    private void noteLostView() {
+        lostViewsEnd = Instant.now().plus(LIFE_OF_A_LOST_VIEW);
+    }
+
+    /** Scrolls and points in time that could not be closed keep their files until then. */
+    Instant lostViewsEnd() {
+        return lostViewsEnd;
+    }
+
+    /** It tries again at another node after a 5xx or no answer, as the official clients do. */
+    private static Answer nextPage(Supplier<Http> nodes, ObjectNode scroll) {
+        for (int tries = 1; ; tries++) {
+            Answer page = nodes.get().send("POST", "/_search/scroll?scroll=20s", scroll.toString());
+            if (page.ok() || page.call().status() / 100 == 4 || tries == TRIES_OF_A_PAGE) return page;
+        }
+    }
+
+    private static List<String> ids(Answer page) {
+        return page.body()
+                .at("/hits/hits")
+                .valueStream()
+                .map(hit -> hit.at("/_source/shard").asText() + "/"
+                        + hit.path("_id").asText())
+                .toList();
     }
 
     /** Records all the pages as one answer. {@code next} is given the last hit so far. */

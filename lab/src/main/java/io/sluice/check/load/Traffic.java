@@ -79,13 +79,14 @@ final class Traffic {
                     busy,
                     Duration.ofMillis(random.nextInt(LONGEST_HOLD_MILLIS)),
                     question(random));
-        } else if (draw < 910) {
+        } else if (draw < 915) {
             searcher.scroll(
                     () -> any(nodes, random),
                     busy,
                     Duration.ofMillis(random.nextInt(LONGEST_HOLD_MILLIS / 4)),
-                    random.nextBoolean());
-        } else if (draw < 930) {
+                    random.nextBoolean(),
+                    () -> random.nextInt(4) == 0);
+        } else if (draw < 935) {
             searcher.selectAll(
                     node, busy, Stream.generate(() -> question(random)).limit(3).toList());
         } else if (draw < 1300) {

@@ -11,6 +11,7 @@ import io.sluice.check.history.Event;
 import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.AliasRead;
 import io.sluice.check.history.Event.Attempt;
+import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Reading;
 import io.sluice.check.history.Event.Revision;
 import io.sluice.check.history.Event.Step;
@@ -18,12 +19,13 @@ import io.sluice.id.CheckpointId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** The rules about mappings, aliases, deleted indices and service, each broken and kept. */
 final class IndexChangesTest {
-    private static final Step STEP_AT_10 = new Step(call(10, 200, ""), "index", 0);
+    private static final Step STEP_AT_10 = new Step(call(10, 200, ""), "index", 0, true);
     private static final int WHOLE = AliasRead.DOCUMENTS;
 
     @Test
@@ -70,6 +72,58 @@ final class IndexChangesTest {
     }
 
     @Test
+    void aGetByAnAliasOutlastsTheRemovalOfItsIndex() {
+        Step first = new Step(call(1, 200, ""), "alias", 0, true);
+        assertThat(broken(first, new AliasRead(call(10, 200, ""), "alias", 1, Map.of(0, 1))))
+                .isEmpty();
+        assertThat(broken(first, new AliasRead(call(10, 404, ""), "alias", 1, Map.of())))
+                .containsExactly(Rule.ONE_GENERATION);
+    }
+
+    @Test
+    void anAcknowledgedChangeBindsEveryNodeAtOnceAndAnotherAfterThirtySeconds() {
+        Call elsewhere = new Call("node-2", at(10), at(11), 200, "");
+        Step acknowledged = new Step(elsewhere, "index", 0, true);
+        Step stored = new Step(elsewhere, "index", 0, false);
+        assertThat(broken(write(11.1, 200), acknowledged, shows(0))).containsExactly(Rule.INDEXED_BY_ITS_OWN_RULES);
+        assertThat(broken(write(40, 200), stored, shows(0))).isEmpty();
+        assertThat(broken(write(42, 200), stored, shows(0))).containsExactly(Rule.INDEXED_BY_ITS_OWN_RULES);
+
+        Reading without = new Reading(call(12, 200, ""), Attempt.CATALOG, at(12 - 30), Map.of());
+        assertThat(broken(new Attempt(elsewhere, Attempt.CATALOG, "field", false), without))
+                .isEmpty();
+        assertThat(broken(new Attempt(elsewhere, Attempt.CATALOG, "field", true), without))
+                .containsExactly(Rule.ACKNOWLEDGED_STAYS);
+    }
+
+    @Test
+    void aWriteThatReachesTheLogAfterAClose() {
+        BiFunction<Double, String, Set<Rule>> closing = (start, uuid) -> new Story()
+                .acknowledge(5, change("second", Action.INDEX), "updated", new Revision(1, 1, 2))
+                .add(new Event.Barrier(call(start, 200, ""), "close", uuid))
+                .broken();
+        assertThat(closing.apply(4.6, "uuid")).isEmpty();
+        assertThat(closing.apply(4.4, "uuid")).containsExactly(Rule.NOTHING_PASSES_A_BARRIER);
+        assertThat(closing.apply(4.4, "other")).isEmpty();
+    }
+
+    @Test
+    void aDeletionByQueryTakesItsMatchesAndNothingElse() {
+        assertThat(purge(200, 2, Map.of(), "other")).isEmpty();
+        assertThat(purge(200, 1, Map.of("b", true), "b", "other")).isEmpty();
+        assertThat(purge(200, 2, Map.of("b", false), "other")).isEmpty();
+        assertThat(purge(503, 0, Map.of(), "b", "other")).isEmpty();
+        for (Set<Rule> broken : List.of(
+                purge(200, 2, Map.of()),
+                purge(503, 0, Map.of(), "a", "b"),
+                purge(200, 2, Map.of(), "b", "other"),
+                purge(200, 1, Map.of(), "other"),
+                purge(200, 3, Map.of(), "other"),
+                purge(200, 2, Map.of("b", true), "other"),
+                purge(429, 0, Map.of(), "b", "other"))) assertThat(broken).containsExactly(Rule.DELETES_ITS_MATCHES);
+    }
+
+    @Test
     void aDeletedIndexIsFencedAndThenMayLoseItsObjects() {
         assertThat(broken(new Event.Forbidden(call(5, 201, ""), Event.Ban.DELETED_INDEX, "index")))
                 .containsExactly(Rule.DELETED_TAKES_NO_WRITE);
@@ -90,7 +144,7 @@ final class IndexChangesTest {
     @Test
     void aPlannedStopFailsOnlyTheStoppedNodesClients() {
         Function<String, Set<Rule>> stopping = node -> new Story()
-                .fail(6, change("second", Action.INDEX), 503, "")
+                .fail(6, change("second", Action.INDEX), 503, Story.IN_DOUBT)
                 .add(new Event.PlannedStop(node, at(5), at(10)))
                 .broken();
         assertThat(stopping.apply(NODE)).isEmpty();
@@ -108,9 +162,21 @@ final class IndexChangesTest {
 
     private static Set<Rule> readsAlias(double start, int status, Map<Integer, Integer> documents) {
         return broken(
-                new Step(call(1, 200, ""), "alias", 0),
-                new Step(call(10, 200, ""), "alias", 1),
-                new AliasRead(call(start, status, ""), "alias", documents));
+                new Step(call(1, 200, ""), "alias", 0, true),
+                new Step(call(10, 200, ""), "alias", 1, true),
+                new AliasRead(call(start, status, ""), "alias", WHOLE, documents));
+    }
+
+    /** Of "a", "b" and "other", the first two match. */
+    private static Set<Rule> purge(int status, long deleted, Map<String, Boolean> rewritten, String... left) {
+        return broken(new Event.Purge(
+                call(5, status, ""),
+                "index",
+                deleted,
+                Set.of("a", "b", "other"),
+                Set.of("a", "b"),
+                rewritten,
+                Set.of(left)));
     }
 
     private static Attempt write(double start, int status) {

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -79,8 +80,9 @@ final class JudgeTest {
     @Test
     void onlyAWriteInDoubtMayAppearUnacknowledged() {
         assertThat(appearsAfter(Event.NO_ANSWER, "")).isEmpty();
-        assertThat(appearsAfter(503, "it may have been saved")).isEmpty();
-        assertThat(appearsAfter(503, "it was not saved")).containsExactly(Rule.ONLY_SENT_WRITES);
+        assertThat(appearsAfter(503, Story.IN_DOUBT)).isEmpty();
+        assertThat(appearsAfter(503, "unavailable_shards_exception: it was not saved"))
+                .containsExactly(Rule.ONLY_SENT_WRITES);
         assertThat(appearsAfter(429, "")).containsExactly(Rule.ONLY_SENT_WRITES);
         assertThat(appearsAfter(Event.NOT_SENT, "")).containsExactly(Rule.ONLY_SENT_WRITES);
     }
@@ -253,6 +255,17 @@ final class JudgeTest {
     }
 
     @Test
+    void aReplacedProcessMayAnswerOnlyASearchThatAcceptsAnOldView() {
+        Function<Query, Set<Rule>> asking = query -> new Story()
+                .add(new Event.Replaced(NODE, at(4), at(9)))
+                .search(5, WITH_FIRST, 0, FIRST)
+                .search(call(7, 200, ""), query, EMPTY, -1, 10_000)
+                .broken();
+        assertThat(asking.apply(ANY_AGE)).isEmpty();
+        assertThat(asking.apply(PLAIN)).containsExactly(Rule.NEVER_BACKWARD);
+    }
+
+    @Test
     void aStaleCopyMustRefuseUnlessAsked() {
         assertThat(new Story().search(14, EMPTY, -1).broken()).isEmpty();
         assertThat(new Story().search(15, EMPTY, -1).broken()).contains(Rule.FRESH_ENOUGH);
@@ -282,14 +295,82 @@ final class JudgeTest {
 
     @Test
     void aPrimaryThatCannotPublishMustRefuse() {
-        Function<Story, Set<Rule>> writingLater =
-                story -> story.acknowledge(20, change("third", Action.INDEX), "updated", new Revision(2, 1, 3))
-                        .broken();
-        assertThat(writingLater.apply(withSecond())).containsExactly(Rule.STALLED_PRIMARY_REFUSES);
+        BiFunction<Story, Double, Set<Rule>> writingAt = (story, time) -> story.acknowledge(
+                        time, change("third", Action.INDEX), "updated", new Revision(2, 1, 3))
+                .broken();
+        assertThat(writingAt.apply(withSecond(), 17.0)).isEmpty();
+        assertThat(writingAt.apply(withSecond(), 17.2)).containsExactly(Rule.STALLED_PRIMARY_REFUSES);
+        assertThat(writingAt.apply(withSecond().publish(13, "w1", THIRD, 1), 20.0))
+                .isEmpty();
         // Two shorter stalls in a row: the checkpoint between them was captured before the second write.
-        assertThat(writingLater.apply(withSecond().publish(13, "w1", THIRD, 0))).isEmpty();
-        assertThat(writingLater.apply(withSecond().publish(6.5, "w1", THIRD, 0)))
+        assertThat(writingAt.apply(withSecond().publish(13, "w1", THIRD, 0), 20.0))
                 .containsExactly(Rule.STALLED_PRIMARY_REFUSES);
+    }
+
+    @Test
+    void aHealthyCopyStaysWithinThreeSeconds() {
+        Event calm = new Event.Calm(at(2), at(20));
+        assertThat(new Story().add(calm).search(7.4, EMPTY, -1).broken()).isEmpty();
+        Function<List<Event>, Set<Rule>> lagging = circumstances -> {
+            Story story = new Story().search(7.6, EMPTY, -1);
+            circumstances.forEach(story::add);
+            return story.broken();
+        };
+        for (List<Event> healthy : List.<List<Event>>of(
+                List.of(calm),
+                List.of(new Event.PlannedStop("node-2", at(2), at(20))),
+                List.of(new Event.Lame("node-2", at(2), at(20))),
+                List.of(calm, new Event.Overload(at(2), at(3)), new Event.Overload(at(9), at(10)))))
+            assertThat(lagging.apply(healthy)).containsExactly(Rule.HEALTHY_COPY_KEEPS_UP);
+        for (List<Event> excused : List.<List<Event>>of(
+                List.of(),
+                List.of(new Event.Calm(at(5), at(20))),
+                List.of(new Event.PlannedStop(NODE, at(2), at(20))),
+                List.of(calm, new Event.Overload(at(5), at(6)))))
+            assertThat(lagging.apply(excused)).isEmpty();
+    }
+
+    @Test
+    void aCopyThatJoinedMeanwhileIsStillCatchingUp() {
+        Story story = new Story().head(4.5, "w1", false, WITH_FIRST).head(5, "w1", false, WITH_FIRST, NODE);
+        assertThat(story.add(new Event.Calm(at(2), at(20))).search(8, EMPTY, -1).broken())
+                .isEmpty();
+    }
+
+    @Test
+    void aCalmClusterFailsNoRequest() {
+        Story story = new Story().fail(15, SECOND, 503, Story.IN_DOUBT);
+        assertThat(story.broken()).isEmpty();
+        story.add(new Event.Calm(at(5), at(20))).add(new Event.Overload(at(3), at(4)));
+        assertThat(story.broken()).containsExactly(Rule.CALM_FAILS_NOTHING);
+        assertThat(story.add(new Event.Overload(at(12), at(13))).broken()).isEmpty();
+    }
+
+    @Test
+    void onlyADocumentedFailurePasses() {
+        BiFunction<Integer, String, Set<Rule>> ofWrite =
+                (status, error) -> new Story().fail(5, SECOND, status, error).broken();
+        BiFunction<Integer, String, Set<Rule>> ofAnyRequest = (status, error) -> new Story()
+                .add(new Event.ServerError(call(5, status, error), "PUT /index"))
+                .broken();
+        for (var failing : List.of(ofWrite, ofAnyRequest)) {
+            assertThat(failing.apply(503, Story.IN_DOUBT)).isEmpty();
+            assertThat(failing.apply(503, "cluster_block_exception: too old")).isEmpty();
+            assertThat(failing.apply(500, Story.IN_DOUBT)).containsExactly(Rule.DOCUMENTED_STATUS);
+            assertThat(failing.apply(504, Story.IN_DOUBT)).containsExactly(Rule.DOCUMENTED_STATUS);
+            assertThat(failing.apply(503, "exception: something")).containsExactly(Rule.DOCUMENTED_STATUS);
+        }
+        assertThat(ofWrite.apply(503, "unavailable_shards_exception: no word of its fate"))
+                .containsExactly(Rule.DOCUMENTED_STATUS);
+    }
+
+    @Test
+    void aScrollThatMovesOnWhenItIsAskedAgain() {
+        Function<String, Set<Rule>> repeating = id -> new Story()
+                .add(new Event.PageAgain(call(5, 200, ""), List.of("a"), List.of(id)))
+                .broken();
+        assertThat(repeating.apply("a")).isEmpty();
+        assertThat(repeating.apply("b")).containsExactly(Rule.PAGE_IS_REPEATED);
     }
 
     @Test

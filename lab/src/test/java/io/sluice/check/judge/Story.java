@@ -29,6 +29,7 @@ final class Story {
     static final CheckpointId EMPTY = new CheckpointId(1, 1);
     static final CheckpointId WITH_FIRST = new CheckpointId(1, 2);
     static final Doc FIRST = doc("first", 0, 1);
+    static final String IN_DOUBT = "unavailable_shards_exception: it may have been saved";
     static final Query PLAIN = query(0, Map.of());
 
     private final List<Event> events = new ArrayList<>();

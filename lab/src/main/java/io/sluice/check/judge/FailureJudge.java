@@ -1,0 +1,49 @@
+package io.sluice.check.judge;
+
+import io.sluice.check.history.Event.Call;
+import io.sluice.check.history.Event.ServerError;
+import java.util.List;
+import java.util.Set;
+
+/** Which failures a valid request may get. The lists are those of docs/api.md and docs/documents.md. */
+record FailureJudge(Verdict verdict) {
+    private static final String UNAVAILABLE_SHARDS = "unavailable_shards_exception";
+    private static final String NODE_NOT_CONNECTED = "node_not_connected_exception";
+    private static final Set<String> TYPES_OF_503 = Set.of(
+            UNAVAILABLE_SHARDS,
+            "no_shard_available_action_exception",
+            "search_phase_execution_exception",
+            "cluster_block_exception",
+            "cluster_manager_not_discovered_exception",
+            "process_cluster_event_timeout_exception",
+            "blob_store_exception",
+            "snapshot_exception",
+            "snapshot_restore_exception",
+            "alias_changed_exception",
+            NODE_NOT_CONNECTED,
+            "node_closed_exception");
+    private static final List<String> FATES_OF_A_WRITE = List.of("was not saved", "may have been saved", "was saved");
+
+    /** No other 4xx is right, such as that the index does not exist, and no 500 is. */
+    void judge(Call call) {
+        verdict.check(Rule.DOCUMENTED_STATUS, isDocumented(call), call);
+    }
+
+    /** A write is held through the loss of a node, and then told what became of it. */
+    void judgeWrite(Call call) {
+        boolean tellsItsFate = call.error().startsWith(UNAVAILABLE_SHARDS)
+                ? FATES_OF_A_WRITE.stream().anyMatch(call.error()::contains)
+                : !call.error().startsWith(NODE_NOT_CONNECTED);
+        verdict.check(Rule.DOCUMENTED_STATUS, isDocumented(call) && tellsItsFate, call);
+    }
+
+    void judge(ServerError error) {
+        verdict.check(Rule.DOCUMENTED_STATUS, isDocumented(error.call()), error);
+    }
+
+    private static boolean isDocumented(Call call) {
+        return call.status() <= 0
+                || call.status() == 429
+                || (call.status() == 503 && TYPES_OF_503.contains(call.error().split(":", 2)[0]));
+    }
+}
