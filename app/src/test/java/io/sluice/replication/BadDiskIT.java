@@ -25,32 +25,25 @@ final class BadDiskIT {
         Shop shop = new Shop(cluster, 2);
         String primary = shop.primary();
         String replica = shop.replicas().getFirst();
-        // Four would be merged within seconds, and the replica would rightly fetch the result.
-        for (int i = 0; i < 3; i++) shop.writeOneSegment(primary, 9);
+        // Four of one size would be merged within seconds, and the replica would rightly fetch the result.
+        for (int megabytes : List.of(2, 6, 12, 12)) shop.writeOneSegment(primary, megabytes);
 
         cluster.kill(replica);
         List<Path> segments = largeFiles(replica);
-        assertThat(segments).hasSize(3);
-        long damaged = Files.size(segments.get(0)) + Files.size(segments.get(1));
+        assertThat(segments).as("all but the one that stays intact").hasSize(3);
+        long before = fetched(replica);
+        long damaged = Files.size(segments.get(0)) + Files.size(segments.get(1)) + Files.size(segments.get(2));
         try (FileChannel corrupt = FileChannel.open(segments.get(0), StandardOpenOption.WRITE);
                 FileChannel truncated = FileChannel.open(segments.get(1), StandardOpenOption.WRITE)) {
             corrupt.write(ByteBuffer.allocate(64), 1_000_000);
             truncated.truncate(1_000_000);
         }
-        assertARestartFetches(damaged, shop, primary, replica);
-
-        cluster.kill(replica);
-        long missing = Files.size(segments.get(2));
         Files.delete(segments.get(2));
-        assertARestartFetches(missing, shop, primary, replica);
-    }
-
-    private void assertARestartFetches(long bytes, Shop shop, String primary, String replica) {
-        long before = fetched(replica);
         shop.write(primary, "false");
         cluster.start(replica);
+
         shop.awaitCompleteOn(List.of(replica));
-        assertThat(fetched(replica) - before).isBetween(bytes - 1_000_000, bytes + 1_000_000);
+        assertThat(fetched(replica) - before).isBetween(damaged - 1_000_000, damaged + 1_000_000);
     }
 
     @Test

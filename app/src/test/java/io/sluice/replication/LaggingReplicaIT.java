@@ -7,7 +7,9 @@ import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.StoredFile;
 import io.sluice.launch.TestCluster;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -58,6 +60,32 @@ final class LaggingReplicaIT {
                 .as("each segment once")
                 .isLessThan(needed * 11 / 10);
         eventually(() -> assertThat(shop.keys(Keys.SHARDS)).doesNotContainAnyElementsOf(itsObjects));
+    }
+
+    /** The other way that the same fault can go: the data travels in packs, so the replica is healthy and is waited for. */
+    @Test
+    void oneThatKeepsUpThroughPacksHoldsAMergeBackAndServesMeanwhile() {
+        Shop shop = new Shop(cluster, 3);
+        String primary = shop.primary();
+        String slow = shop.replicas().getFirst();
+        cluster.storeFaults("""
+                {"clients": ["%s"], "methods": ["GET"], "keyPattern": "/segments/", "bytesPerSecond": 20000}""".formatted(slow));
+        for (int i = 0; i < 6; i++) shop.writeMegabytes(primary, 2, "true");
+        cluster.callOn(primary, "POST", "/shop/_forcemerge?max_num_segments=1&wait_for_completion=false", "")
+                .ok();
+        Predicate<StoredFile> merged = file -> file.file().length() > 5_000_000;
+
+        // Longer than the minute after which one that is stuck is left behind.
+        Instant end = Instant.now().plusSeconds(70);
+        while (Instant.now().isBefore(end)) {
+            shop.write(primary, "wait_for");
+            shop.assertCompleteOn(slow);
+        }
+        assertThat(shop.manifest().files()).noneMatch(merged);
+
+        cluster.storeFaults("{}");
+        eventually(() -> assertThat(shop.manifest().files()).anyMatch(merged));
+        shop.awaitCompleteOn(cluster.nodeNames());
     }
 
     /** Log slots are not held by copies, so their going shows that cleanup has run. */

@@ -71,8 +71,9 @@ final class PausedPrimaryIT {
         String[] methodAndKey = request.split(" ", -1);
         cluster.storeFaults("""
                 {"clients": ["%s"], "methods": ["%s"], "keyPattern": "%s", "hold": true}""".formatted(sleeper, methodAndKey[0], methodAndKey[1]));
-        CompletableFuture<Long> lastWrite =
-                CompletableFuture.supplyAsync(() -> shop.writeThroughPause(sleeper), Thread::startVirtualThread);
+        CompletableFuture<Long> resumedAt = new CompletableFuture<>();
+        CompletableFuture<Long> lastWrite = CompletableFuture.supplyAsync(
+                () -> shop.writeThroughPause(sleeper, resumedAt), Thread::startVirtualThread);
         eventually(() -> assertThat(cluster.storeStats().path("held")).isNotEmpty());
         cluster.pause(sleeper);
         String heldKey = cluster.storeStats().path("held").get(0).path("key").asText();
@@ -98,7 +99,7 @@ final class PausedPrimaryIT {
                     .anyMatch(line -> line.contains('"' + heldKey + '"') && line.contains("applied")));
         }
         cluster.resume(sleeper);
-
+        resumedAt.complete(System.nanoTime());
         long lastTerm = lastWrite.join();
         if (request.contains("log"))
             assertThat(lastTerm).as("a write that waited on the old log").isGreaterThan(oldTerm);

@@ -14,6 +14,7 @@ import io.sluice.format.Owner;
 import io.sluice.launch.TestCluster;
 import io.sluice.write.route.WriteRouter;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -28,6 +29,7 @@ import java.util.function.Function;
 /** A one-shard index on a real cluster, and a record of the writes that were acknowledged. */
 final class Shop {
     private static final int FILLER_BYTES = 30_000;
+    private static final Duration FAILOVER = Duration.ofSeconds(5);
 
     private final TestCluster cluster;
     private final Set<String> acknowledged = ConcurrentHashMap.newKeySet();
@@ -65,13 +67,25 @@ final class Shop {
         return acknowledge(id, put(via, id, refresh));
     }
 
-    /** As {@link #write}, but sends the item again after a 503 that comes once the node has held it as long as it may. */
-    long writeThroughPause(String via) {
+    /**
+     * As {@link #write}, through a node that is paused meanwhile. It must succeed, unless the pause itself left less than a
+     * failover's time of what a node may hold a write for. Only then is a 503 right, and it must tell the truth.
+     *
+     * @param resumedAt {@link System#nanoTime} at the end of the pause
+     */
+    long writeThroughPause(String via, CompletableFuture<Long> resumedAt) {
         String id = "item-" + written.getAndIncrement();
         long start = System.nanoTime();
         TestCluster.Response answer = put(via, id, "false");
-        boolean ranOut = answer.status() == 503 && System.nanoTime() - start >= WriteRouter.MAX_WAIT.toNanos();
-        return acknowledge(id, ranOut ? put(via, id, "false") : answer);
+        if (answer.status() != 503) return acknowledge(id, answer);
+        assertThat(Duration.ofNanos(resumedAt.join() - start))
+                .as("the pause that excuses %s", answer.body())
+                .isGreaterThan(WriteRouter.MAX_WAIT.minus(FAILOVER));
+        assertThat(answer.body()).containsAnyOf("was not saved", "may have been saved");
+        TestCluster.Response again = put(via, id, "false");
+        assertThat(again.ok().path("_version").asInt())
+                .isLessThanOrEqualTo(answer.body().contains("was not saved") ? 1 : 2);
+        return acknowledge(id, again);
     }
 
     private TestCluster.Response put(String via, String id, String refresh) {

@@ -2,11 +2,11 @@ package io.sluice.teststore;
 
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sluice.blob.s3.S3Settings;
 import io.sluice.blob.s3.TestSettings;
 import io.sluice.launch.PortBlock;
+import io.sluice.launch.Tools;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -39,9 +39,7 @@ final class Minio implements BeforeAllCallback, AfterAllCallback {
 
     @Override
     public void beforeAll(ExtensionContext context) throws IOException {
-        assumeTrue(
-                Files.isExecutable(BINARY) || System.getenv("CI") != null,
-                "MinIO is not installed; .ci/run installs it");
+        if (!Files.isExecutable(BINARY)) Tools.missing("MinIO is not installed; .ci/run installs it");
         ports = PortBlock.reserve();
         directory = Files.createTempDirectory("sluice-minio-");
         start(1);

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.Member;
 import io.sluice.launch.TestCluster;
+import io.sluice.launch.Tools;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Random;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ final class FullDiskIT {
         try {
             disk = new SmallDisk(folder.resolve("disk"));
         } catch (IllegalStateException noNamespaces) {
-            Assumptions.abort(noNamespaces.getMessage());
+            Tools.missing(noNamespaces.getMessage());
         }
     }
 

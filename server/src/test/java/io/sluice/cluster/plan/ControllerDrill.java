@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * What a controller costs: {@code ControllerDrill DIRECTORY PORT NODES SHARDS}. The controller has a process of its own, and
- * takes office with a cold JVM. This process has all other nodes, and a coordinator without TLS.
+ * takes office with a cold JVM. So has the coordinator. This process has all other nodes. Everything uses TLS.
  */
 public final class ControllerDrill {
     private static final long WINDOW_MILLIS = 20_000;
@@ -43,13 +43,8 @@ public final class ControllerDrill {
         Path directory = Path.of(arguments[0]);
         int port = Integer.parseInt(arguments[1]);
         Security security = SecurityFiles.generate(directory.resolve("security"), List.of());
-        var coordinator = new CoordinatorServer(
-                new CoordinatorSettings(directory.resolve("zk"), "127.0.0.1", port, 0, List.of(), null));
-        Executors.newSingleThreadExecutor().submit(() -> {
-            coordinator.run();
-            return true;
-        });
-        Thread.sleep(3_000);
+        spawn(Coordinator.class, security, "" + port);
+        Thread.sleep(5_000);
         var drill =
                 new ControllerDrill(new DrillNode.Site(security, "127.0.0.1:" + port), Integer.parseInt(arguments[2]));
         int status = 0;
@@ -65,18 +60,7 @@ public final class ControllerDrill {
     private void run(int shards) throws Exception {
         // The election is a queue, so the measured node is second in it. With the last name, it is no group's writer.
         DrillNode first = new DrillNode(site, size, size);
-        List<String> command =
-                new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
-        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Measured.class.getName()));
-        command.addAll(List.of(site.security().directory().toString(), site.coordinator(), "" + size, "" + shards));
-        controller = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(site.security()
-                        .directory()
-                        .resolveSibling("controller.log")
-                        .toFile())
-                .start();
+        controller = spawn(Measured.class, site.security(), site.coordinator(), "" + size, "" + shards);
         await(() -> first.cluster.layout().nodes().size() == 2);
         for (int i = 0; i < size - 1; i++) nodes.add(new DrillNode(site, i, size));
         await(() -> first.cluster.layout().nodes().size() == size + 1);
@@ -95,6 +79,7 @@ public final class ControllerDrill {
                     .allMatch(node -> node.cluster.layout().controller().equals(measured)));
         });
         System.out.println("live nodes taken for dead: " + convicted.size());
+        if (!convicted.isEmpty()) throw new IllegalStateException("no live node should be");
         // Past the removal of the first controller's node, and most of the compiling.
         Thread.sleep(65_000);
         measure("no fault", () -> {});
@@ -109,6 +94,27 @@ public final class ControllerDrill {
                 () -> kill(nodes.stream()
                         .filter(node -> layout().nodes().get(node.name).zone().equals("zone-1"))
                         .toList()));
+    }
+
+    /** Its first argument is the security folder, beside which it has its log. */
+    private static Process spawn(Class<?> main, Security security, String... arguments) throws IOException {
+        List<String> command =
+                new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+        command.add(security.directory().toString());
+        command.addAll(List.of(arguments));
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(security.directory()
+                        .resolveSibling(main.getSimpleName() + ".log")
+                        .toFile())
+                .start();
+    }
+
+    private static void endWithParent() throws IOException {
+        System.in.transferTo(OutputStream.nullOutputStream());
+        Runtime.getRuntime().halt(0);
     }
 
     private void kill(List<DrillNode> victims) {
@@ -164,7 +170,27 @@ public final class ControllerDrill {
         }
     }
 
-    /** The controller's process. It ends with its parent. */
+    static final class Coordinator {
+        private Coordinator() {}
+
+        static void main(String[] arguments) throws IOException {
+            Path security = Path.of(arguments[0]);
+            var server = new CoordinatorServer(new CoordinatorSettings(
+                    security.resolveSibling("zk"),
+                    "127.0.0.1",
+                    Integer.parseInt(arguments[1]),
+                    0,
+                    List.of(),
+                    new Security(security)));
+            Executors.newSingleThreadExecutor().submit(() -> {
+                server.run();
+                return true;
+            });
+            endWithParent();
+        }
+    }
+
+    /** The controller's process. */
     static final class Measured {
         private Measured() {}
 
@@ -178,8 +204,7 @@ public final class ControllerDrill {
                     .shardIds()
                     .forEach(shard -> site.bucket().owners.put(shard, new FakeReplication.Owner(1, null, true)));
             new DrillNode(site, size - 1, size);
-            System.in.transferTo(OutputStream.nullOutputStream());
-            Runtime.getRuntime().halt(0);
+            endWithParent();
         }
     }
 }

@@ -61,7 +61,7 @@ final class DrillNode implements AutoCloseable {
                 site.coordinator(),
                 nodes * PlannedCluster.CAP_PER_NODE,
                 Duration.ofSeconds(60),
-                null);
+                site.security());
         cluster = new ClusterNode(settings, transport, addresses, site.catalog(), this::status, _ -> {});
         cluster.onChange(layout -> assigned = layout.shards().entrySet().stream()
                 .filter(shard -> name.equals(shard.getValue().primary())
