@@ -68,11 +68,24 @@ public record Layout(
      * @param replicas how many its index asks for
      * @param copies the nodes that should end up with a copy, the primary's first
      */
-    public record Goal(int group, int replicas, List<String> copies, Pin pin) {
+    public record Goal(int group, int replicas, List<String> copies, Pin pin, Order order) {
+        /** For a shard that no operator has moved. */
+        public Goal(int group, int replicas, List<String> copies, Pin pin) {
+            this(group, replicas, copies, pin, Order.NONE);
+        }
+
         /** How many replicas it is lent beyond those, for being hot. */
         public int loans() {
             return Math.max(0, copies.size() - 1 - replicas);
         }
+    }
+
+    /**
+     * A shard's goal as an operator's last move left it. A restart of the whole cluster goes back to it, since stopping the nodes
+     * changes the goals.
+     */
+    public record Order(List<String> copies, Pin pin) {
+        public static final Order NONE = new Order(List.of(), Pin.NONE);
     }
 
     /** What an operator's move has fixed in place. */

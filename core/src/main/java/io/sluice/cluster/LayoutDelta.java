@@ -123,6 +123,7 @@ public record LayoutDelta(
                 .number(goal.replicas())
                 .strings(goal.copies())
                 .number(goal.pin().ordinal());
+        out.strings(goal.order().copies()).number(goal.order().pin().ordinal());
     }
 
     private static Assignment readAssignment(Decoder in) {
@@ -132,6 +133,6 @@ public record LayoutDelta(
                 in.flag(),
                 in.strings(),
                 in.strings(),
-                new Layout.Goal(in.count(), in.count(), in.strings(), in.choice(Layout.Pin.values())));
+                new Layout.Goal(in.count(), in.count(), in.strings(), in.choice(Layout.Pin.values()), new Layout.Order(in.strings(), in.choice(Layout.Pin.values()))));
     }
 }

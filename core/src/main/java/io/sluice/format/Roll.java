@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the same
  * @param challenge 0, or a number put there by a node that wants to know whether this controller still runs
  */
-public record Roll(long epoch, long version, List<Entry> entries, long challenge) {
+public record Roll(long epoch, long version, List<Entry> entries, long challenge, Orders orders) {
     public static final String KEY = "members";
 
     /** A node. Its incarnation is the run of its process that answers the controller, or 0 if none does. */
@@ -26,11 +26,11 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
     }
 
     public Roll challenged(long number) {
-        return new Roll(epoch, version, entries, number);
+        return new Roll(epoch, version, entries, number, orders);
     }
 
     public byte[] encode() {
-        return Envelope.ROLL.wrap(out -> out.number(epoch)
+        return Envelope.ROLL.wrap(out -> orders.writeTo(out.number(epoch)
                 .number(version)
                 .list(
                         entries,
@@ -38,7 +38,7 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                                 .string(entry.address())
                                 .flag(entry.alive())
                                 .fixedLong(entry.incarnation()))
-                .fixedLong(challenge));
+                .fixedLong(challenge)));
     }
 
     public static Roll decode(byte[] bytes) {
@@ -47,6 +47,6 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                 in.number(),
                 in.number(),
                 in.list(_ -> new Entry(in.string(), in.string(), in.flag(), in.fixedLong())),
-                in.fixedLong());
+                in.fixedLong(), Orders.readFrom(in));
     }
 }

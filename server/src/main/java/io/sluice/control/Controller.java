@@ -49,7 +49,7 @@ final class Controller implements Prober.Listener {
     private final ControllerClock clock;
     private final Prober prober;
     private final Campaign campaign;
-    private final PendingOrders pendingOrders = new PendingOrders();
+    private final PendingOrders pendingOrders;
 
     private @Nullable Planner planner;
     private @Nullable Outcome outcome;
@@ -71,6 +71,7 @@ final class Controller implements Prober.Listener {
             ScheduledExecutorService scheduler) {
         this.settings = settings;
         this.agent = agent;
+        this.pendingOrders = new PendingOrders(agent.host()::hasStored);
         this.catalog = new CatalogFeed(catalog, this::execute, this::tick);
         this.election = election;
         this.clock = clock;
@@ -101,6 +102,7 @@ final class Controller implements Prober.Listener {
         watchRegistered();
         catalog.refresh(clock.nowMillis());
         prober.probeThoseDue();
+        pendingOrders.acknowledge();
         if (planner == null) gather();
         else plan();
     }
@@ -244,8 +246,9 @@ final class Controller implements Prober.Listener {
         watchMembersOf(inherited);
         List<Report> reports = prober.reports();
         LOG.info("taking office as controller in epoch {}, with {} nodes answering", epoch(), reports.size());
+        Layout previous = inherited.epoch() == 0 ? agent.host().foundation() : inherited;
         Planner fresh = new Planner(
-                settings.name(), epoch(), inherited, settings.storeRps(), settings.replaceAfter(), clock.nowMillis());
+                settings.name(), epoch(), previous, settings.storeRps(), settings.replaceAfter(), clock.nowMillis());
         reports.forEach(report -> feed(fresh, report));
         planner = fresh;
         plan();

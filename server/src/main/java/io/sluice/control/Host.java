@@ -1,5 +1,7 @@
 package io.sluice.control;
 
+import io.sluice.cluster.Stamp;
+import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import java.util.Map;
 
@@ -13,6 +15,16 @@ public interface Host {
 
     /** Whether this node, which is elected and has never heard of a controller, may become one. It is asked until it agrees. */
     default boolean mayFound(Map<String, Registration> registered) {
+        return true;
+    }
+
+    /** The layout that a controller begins with if no node has one. It is asked after {@link #mayFound} has agreed. */
+    default Layout foundation() {
+        return Layout.NONE;
+    }
+
+    /** Whether the orders in that layout of this node's controller would outlast a restart of the whole cluster. */
+    default boolean hasStored(Stamp layout) {
         return true;
     }
 

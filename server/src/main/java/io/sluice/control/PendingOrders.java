@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import java.util.function.Predicate;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Stamp;
 import java.util.ArrayList;
@@ -11,11 +12,17 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Operators' orders that are in the layout and not yet acknowledged. The next controller may continue from any one node's
  * layout, so an order waits until every live node has it, and had it before it heard of that controller's {@link Campaign}.
+ * It also waits until it is stored, since no node has a layout after a restart of the whole cluster.
  */
 final class PendingOrders {
     private record Order(Stamp layout, Set<String> awaited, CompletableFuture<Void> acknowledged) {}
 
     private final List<Order> orders = new ArrayList<>();
+    private final Predicate<Stamp> isStored;
+
+    PendingOrders(Predicate<Stamp> isStored) {
+        this.isStored = isStored;
+    }
 
     /** For an order that this layout holds. */
     CompletableFuture<Void> add(Layout layout) {
@@ -43,9 +50,9 @@ final class PendingOrders {
         orders.clear();
     }
 
-    private void acknowledge() {
+    void acknowledge() {
         List<Order> confirmed =
-                orders.stream().filter(order -> order.awaited.isEmpty()).toList();
+                orders.stream().filter(order -> order.awaited.isEmpty() && isStored.test(order.layout)).toList();
         orders.removeAll(confirmed);
         confirmed.forEach(order -> order.acknowledged.complete(null));
     }

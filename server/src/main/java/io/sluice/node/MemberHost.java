@@ -1,5 +1,7 @@
 package io.sluice.node;
 
+import io.sluice.cluster.Stamp;
+import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.control.Host;
 import io.sluice.format.Roll;
@@ -38,6 +40,16 @@ final class MemberHost implements Host {
         if (!asking) roll.fibers().start(this::lookForRivals);
         asking = true;
         return bucketIsFree;
+    }
+
+    @Override
+    public Layout foundation() {
+        return StoredOrders.toLayout(roll.lastClustersOrders());
+    }
+
+    @Override
+    public boolean hasStored(Stamp layout) {
+        return !layout.isAfter(roll.storedLayout());
     }
 
     private void lookForRivals() {

@@ -1,5 +1,7 @@
 package io.sluice.node;
 
+import io.sluice.format.Orders;
+import io.sluice.cluster.Stamp;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -20,7 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Roll} in the bucket. A controller keeps it, and a node that hears from none consults it. For fibers only. */
-record RollCall(Fibers fibers, Bucket bucket) {
+final class RollCall {
     private static final long LOOK_MILLIS = 100;
     private static final long READ_MILLIS = 1_000;
     private static final long CHECK_MILLIS = 5_000;
@@ -32,7 +34,31 @@ record RollCall(Fibers fibers, Bucket bucket) {
     /** Its nodes have registered again by then, if this node's coordinator is theirs and has just restarted. */
     private static final long REGISTER_MILLIS = 15_000;
 
-    /** Stores each change of the members while this node is the controller, and undoes what anybody else writes. */
+    private final Fibers fibers;
+    private final Bucket bucket;
+    private volatile Stamp storedLayout = Stamp.NONE;
+    private volatile Orders lastClustersOrders = Orders.NONE;
+
+    RollCall(Fibers fibers, Bucket bucket) {
+        this.fibers = fibers;
+        this.bucket = bucket;
+    }
+
+    Fibers fibers() {
+        return fibers;
+    }
+
+    /** The newest layout whose members and orders {@link #keep} has stored. Any thread may ask. */
+    Stamp storedLayout() {
+        return storedLayout;
+    }
+
+    /** Those that {@link #rivals} found. Any thread may ask. */
+    Orders lastClustersOrders() {
+        return lastClustersOrders;
+    }
+
+    /** Stores each change of the members or orders while this node is the controller, and undoes what anybody else writes. */
     void keep(Supplier<@Nullable Attendance> office) {
         Roll stored = null;
         long checkedAt = 0;
@@ -44,7 +70,9 @@ record RollCall(Fibers fibers, Bucket bucket) {
             try {
                 if (stored != null
                         && stored.epoch() == due.epoch()
-                        && stored.entries().equals(due.entries())) {
+                        && stored.entries().equals(due.entries())
+                        && stored.orders().equals(due.orders())) {
+                    storedLayout = Stamp.of(attendance.layout());
                     if (fibers.millis() - checkedAt < CHECK_MILLIS) continue;
                     checkedAt = fibers.millis();
                     Stored<Roll> found = read();
@@ -53,6 +81,7 @@ record RollCall(Fibers fibers, Bucket bucket) {
                     stored = null;
                     requests().putWhole(Roll.KEY, BlobStore.Body.of(due.encode()));
                     stored = due;
+                    storedLayout = Stamp.of(attendance.layout());
                     checkedAt = fibers.millis();
                     // A cluster that starts has news all the time.
                     fibers.sleep(2 * LOOK_MILLIS);
@@ -94,6 +123,7 @@ record RollCall(Fibers fibers, Bucket bucket) {
                 Stored<Roll> found = read();
                 if (found == null) return List.of();
                 Roll roll = found.value();
+                lastClustersOrders = roll.orders();
                 Roll.Entry own = roll.entry(self.name());
                 if ((usedDisk && own != null && own.address().equals(self.transportAddress()))
                         || sharesNode(roll, registered.get())) return List.of();
@@ -128,7 +158,7 @@ record RollCall(Fibers fibers, Bucket bucket) {
                         node.alive(),
                         attendance.incarnations().getOrDefault(node.name(), 0L)))
                 .toList();
-        return new Roll(layout.epoch(), layout.version(), entries, 0);
+        return new Roll(layout.epoch(), layout.version(), entries, 0, StoredOrders.of(layout));
     }
 
     /** A damaged one counts as none, and the controller replaces it. */

@@ -2,6 +2,7 @@ package io.sluice.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.format.Orders;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
@@ -30,7 +31,7 @@ final class StandingTest implements Clock {
 
     private void readRoll(long version, boolean alive, long incarnation) {
         standing.onRoll(
-                new Roll(1, version, List.of(new Roll.Entry("self", "here:1", alive, incarnation)), 0),
+                new Roll(1, version, List.of(new Roll.Entry("self", "here:1", alive, incarnation)), 0, Orders.NONE),
                 Moment.now(this));
     }
 

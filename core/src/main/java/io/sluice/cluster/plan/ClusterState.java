@@ -122,6 +122,7 @@ final class ClusterState {
         shard.handOver = assignment.handOver();
         shard.orderedAtMillis = nowMillis;
         shard.pin = assignment.goal().pin();
+        shard.order = assignment.goal().order();
         shard.setGoal(assignment.goal().copies().stream().map(this::node).toList());
         if (assignment.goal().group() != 0)
             shard.moveHome(groups.withId(assignment.goal().group()));

@@ -17,12 +17,13 @@ final class ColdStart {
 
     private final ClusterState state;
     private boolean waiting;
+    private boolean knowsCatalog;
     private long lastJoinMillis;
 
-    /** It is over from the start if the state has shards from an earlier layout. */
+    /** It is over from the start if the state has copies from an earlier layout. */
     ColdStart(ClusterState state, long nowMillis) {
         this.state = state;
-        this.waiting = state.shards.isEmpty();
+        this.waiting = state.shards.values().stream().noneMatch(ShardState::isPlaced);
         this.lastJoinMillis = nowMillis;
     }
 
@@ -30,13 +31,16 @@ final class ColdStart {
         lastJoinMillis = nowMillis;
     }
 
-    void onEmptyCatalog() {
-        waiting = false;
+    void onCatalog(boolean empty) {
+        knowsCatalog = true;
+        if (empty) waiting = false;
     }
 
     boolean waitsForDisks(long nowMillis) {
         if (!waiting) return false;
-        if (state.shards.isEmpty()) return true;
+        if (!knowsCatalog) return true;
+        boolean lacksOrderedNode = state.nodes.values().stream().anyMatch(node -> !node.alive && !node.draining && !node.intended.isEmpty());
+        if (lacksOrderedNode && nowMillis - lastJoinMillis < MISSING_DISKS_WAIT_MILLIS) return true;
         Map<ShardId, Integer> found = new HashMap<>();
         state.nodes.values().forEach(node -> node.stored.forEach(id -> found.merge(id, 1, Integer::sum)));
         int turnedUp = Group.count(state.shards.keySet(), found::containsKey);

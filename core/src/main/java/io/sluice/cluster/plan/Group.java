@@ -92,7 +92,7 @@ final class Group {
                         .thenComparing(node -> node.name))
                 .orElse(null);
         NodeState current = writer;
-        boolean placed = shards.stream().anyMatch(shard -> !shard.goal().isEmpty());
+        boolean placed = shards.stream().anyMatch(ShardState::isPlaced);
         boolean keep = placed
                 && current != null
                 && best != null

@@ -1,5 +1,6 @@
 package io.sluice.cluster.plan;
 
+import io.sluice.cluster.Layout;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout.Pin;
 import io.sluice.error.SluiceException;
@@ -58,6 +59,7 @@ final class Moves {
         shard.setGoal(withoutSurplus(goal, shard, to));
         if (primary) shard.pin = Pin.COPIES_AND_PRIMARY;
         else if (shard.pin == Pin.NONE) shard.pin = Pin.COPIES;
+        shard.noteOrder();
     }
 
     /** The cluster may be moving the shard itself. Left to {@link Goals}, the copy that gives way could be the operator's. */
@@ -78,11 +80,13 @@ final class Moves {
         List<NodeState> goal = shard.goal();
         List<NodeState> loans = List.copyOf(shard.loans);
         Pin pin = shard.pin;
+        Layout.Order order = shard.order;
         return () -> {
             shard.setGoal(goal);
             shard.loans.clear();
             shard.loans.addAll(loans);
             shard.pin = pin;
+            shard.order = order;
         };
     }
 

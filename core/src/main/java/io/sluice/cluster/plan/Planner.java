@@ -1,5 +1,6 @@
 package io.sluice.cluster.plan;
 
+import java.util.stream.Collectors;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
@@ -47,13 +48,14 @@ public final class Planner {
 
     /**
      * @param epoch higher than any that a node has seen
-     * @param previous the newest layout that any node has, or {@link Layout#NONE}
+     * @param previous the newest layout that any node has, or {@link Layout#NONE}. One of epoch 0 is known to no node: it has the
+     *     orders that outlasted a restart of the whole cluster
      * @param storeRps the store's request cap, or 0 for none
      */
     public Planner(
             String controller, long epoch, Layout previous, double storeRps, Duration replaceAfter, long nowMillis) {
         this.controller = controller;
-        this.draft = new Draft(controller, epoch, previous);
+        this.draft = new Draft(controller, epoch, previous.epoch() == 0 ? Layout.NONE : previous);
         this.shares = new RequestShares(storeRps);
         this.absences = new Absences(replaceAfter);
         this.state = new ClusterState(previous, nowMillis);
@@ -63,6 +65,10 @@ public final class Planner {
             node.controller = node.name.equals(controller);
             if (!node.alive) absences.onGone(node, nowMillis);
             shares.review(node, nowMillis);
+        }
+        if (previous.epoch() == 0) {
+            state.nodes.values().forEach(draft::touch);
+            state.shards.values().forEach(draft::update);
         }
     }
 
@@ -79,7 +85,7 @@ public final class Planner {
 
     /** Every shard that should exist, in a fixed order, with its number of replicas. */
     public void onCatalog(Map<ShardId, Integer> replicasByShard) {
-        if (replicasByShard.isEmpty()) coldStart.onEmptyCatalog();
+        coldStart.onCatalog(replicasByShard.isEmpty());
         for (ShardState shard : List.copyOf(state.shards.values())) {
             if (replicasByShard.containsKey(shard.id)) continue;
             state.remove(shard);
@@ -99,7 +105,7 @@ public final class Planner {
     /** A node has joined or returned. If it has restarted, call {@link #onGone} first. */
     public void onAlive(Registration registration, long nowMillis) {
         boolean known = state.nodes.containsKey(registration.name());
-        if (!known) coldStart.onJoin(nowMillis);
+        coldStart.onJoin(nowMillis);
         NodeState node = state.nodes.computeIfAbsent(registration.name(), NodeState::new);
         if (known && !node.alive) node.coldUntilMillis = nowMillis + COLD_MILLIS;
         if (node.group == null || !node.zone.equals(registration.zone())) regroupSoon();
@@ -220,10 +226,8 @@ public final class Planner {
         if (state.shards.isEmpty()) return;
         state.nodes.values().forEach(draft::touch);
         boolean placed =
-                state.shards.values().stream().anyMatch(shard -> !shard.goal().isEmpty());
-        List<NodeState> nodes = state.nodes.values().stream()
-                .filter(node -> !node.draining && (placed || node.alive))
-                .toList();
+                state.shards.values().stream().anyMatch(ShardState::isPlaced);
+        List<NodeState> nodes = nodesToSeat(placed);
         if (placed) state.groups.seat(nodes);
         else state.groups.seatAfresh(nodes, state.shards.keySet());
         Collection<Group> groups = state.groups.all();
@@ -233,6 +237,20 @@ public final class Planner {
         Scales scales = new Scales(groups);
         Homes.balance(groups, scales);
         balancer.round(scales, nowMillis);
+    }
+
+    /** While all of them are being drained they keep their seats, since only a shard with a group gets a primary. */
+    private List<NodeState> nodesToSeat(boolean placed) {
+        Map<Boolean, List<NodeState>> byDraining = state.nodes.values().stream()
+                .filter(node -> placed || node.alive)
+                .collect(Collectors.partitioningBy(node -> node.draining));
+        List<NodeState> staying = byDraining.getOrDefault(false, List.of());
+        List<NodeState> draining = byDraining.getOrDefault(true, List.of());
+        if (staying.isEmpty()) return draining;
+        for (NodeState node : draining) {
+            if (node.group != null) node.group.unseat(node);
+        }
+        return staying;
     }
 
     /** Some causes of drift send no event, such as a disk that has room again. So the groups are looked at in turn. */

@@ -36,6 +36,7 @@ final class ShardState {
     Group home;
 
     Pin pin = Pin.NONE;
+    Layout.Order order = Layout.Order.NONE;
     private List<NodeState> goal = List.of();
     private final Map<NodeState, Long> shunnedUntilMillis = new HashMap<>();
 
@@ -91,6 +92,16 @@ final class ShardState {
         List<NodeState> copies = new ArrayList<>(replicas);
         if (primary != null) copies.addFirst(primary);
         return copies;
+    }
+
+    /** After a restart of the whole cluster it is not, though an operator's move may have given it a goal. */
+    boolean isPlaced() {
+        return primary != null || !replicas.isEmpty();
+    }
+
+    /** Keeps the goal as the operator's. */
+    void noteOrder() {
+        order = new Layout.Order(names(goal.stream()), pin);
     }
 
     /** The nodes that have a copy or are meant to. */
@@ -160,7 +171,7 @@ final class ShardState {
                 handOver,
                 names(replicas.stream()),
                 names(replicas.stream().filter(loading::contains)),
-                new Layout.Goal(home == null ? 0 : home.id, wantedReplicas, names(goal.stream()), pin));
+                new Layout.Goal(home == null ? 0 : home.id, wantedReplicas, names(goal.stream()), pin, order));
     }
 
     private static List<String> names(Stream<NodeState> nodes) {

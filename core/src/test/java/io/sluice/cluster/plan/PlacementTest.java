@@ -224,4 +224,14 @@ class PlacementTest {
                 .map(node -> cluster.layout().nodes().get(node).zone())
                 .collect(Collectors.toSet());
     }
+
+    @Test
+    void aNewShardGetsAPrimaryWhileEveryNodeIsBeingDrained() {
+        var cluster = new PlannedCluster(1, 0).index("a", 2, 0);
+        cluster.planner.drain(name(0), true);
+        assertThat(cluster.settle().index("b", 1, 0).primariesOn(name(0))).hasSize(3);
+        cluster.start(name(1));
+        cluster.settle().assertHealthy();
+        assertThat(cluster.copiesOn(name(0))).isEmpty();
+    }
 }
