@@ -1,11 +1,29 @@
 package io.sluice.http;
 
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelException;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 
-/** What the kernel knows of a connection. */
+/** What the kernel knows of a socket, and can do for it. */
 public final class Sockets {
+    private static final int SOL_SOCKET = 1;
+    private static final ChannelOption<Integer> SO_BINDTOIFINDEX = new IntegerUnixChannelOption("SO_BINDTOIFINDEX", SOL_SOCKET, 62);
+
     private Sockets() {}
+
+    /**
+     * Has a listening socket refuse new connections and keep those that it has, by tying it to an interface that does not exist.
+     * Returns whether that worked, which takes Linux 5.7.
+     */
+    public static boolean refuseNewConnections(Channel listener) {
+        try {
+            return listener.config().setOption(SO_BINDTOIFINDEX, Integer.MAX_VALUE);
+        } catch (ChannelException _) {
+            return false;
+        }
+    }
 
     /** Whether the peer has taken data within that time. Only Linux tells, so elsewhere it is false. */
     public static boolean hasSentWithin(Channel channel, long millis) {

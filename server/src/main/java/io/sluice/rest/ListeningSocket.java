@@ -1,5 +1,10 @@
 package io.sluice.rest;
 
+import java.util.concurrent.TimeUnit;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.channel.ChannelHandlerContext;
+import io.sluice.http.Sockets;
 import io.netty.channel.Channel;
 import io.sluice.http.VertxInternals;
 import io.vertx.core.http.HttpConnection;
@@ -10,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * until then accepts connections only to cut them off. Closed first, it refuses them, and a client knows that it sent nothing.
  */
 final class ListeningSocket {
+    /** Longer than the round trip that a connection which is being opened still needs. */
+    private static final long QUIET_MILLIS = 300;
+
+    private static final long LONGEST_WAIT_MILLIS = 2_000;
+
     private volatile @Nullable Channel socket;
 
     void learnFrom(HttpConnection connection) {
@@ -19,6 +29,23 @@ final class ListeningSocket {
     /** When it returns, every connection that was accepted has been queued for its event loop. */
     void close() {
         Channel known = socket;
-        if (known != null) known.close().syncUninterruptibly();
+        if (known == null) return;
+        // Closing resets the connections in the kernel's queue, whose clients may have sent a request.
+        if (Sockets.refuseNewConnections(known)) {
+            known.pipeline().addFirst(new CloseWhenQuiet());
+            known.closeFuture().awaitUninterruptibly(LONGEST_WAIT_MILLIS);
+        }
+        known.close().syncUninterruptibly();
+    }
+
+    private static final class CloseWhenQuiet extends IdleStateHandler {
+        CloseWhenQuiet() {
+            super(QUIET_MILLIS, 0, 0, TimeUnit.MILLISECONDS);
+        }
+
+        @Override
+        protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
+            var _ = context.close();
+        }
     }
 }

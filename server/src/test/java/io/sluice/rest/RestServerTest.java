@@ -4,6 +4,10 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.util.ArrayList;
+import io.vertx.core.internal.VertxInternal;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -141,6 +145,38 @@ class RestServerTest {
         }
         closer.join();
         oneLoop.close().await();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aConnectionInTheKernelsQueueOutlastsThePort() throws Exception {
+        Vertx own = Vertxes.start();
+        var options = new RestServer.Options("127.0.0.1", 0, null, BUDGET).lingering(Duration.ofMinutes(1));
+        RestServer stopping = RestServer.start(own, options, List.of(), Metrics.newRegistry(), () -> true);
+        int port = stopping.port();
+        try (Socket first = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            askIfReady(first);
+        }
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        CompletableFuture<Void> acceptsAgain = new CompletableFuture<>();
+        ((VertxInternal) own).acceptorEventLoopGroup().execute(() -> {
+            held.complete(null);
+            acceptsAgain.join();
+        });
+        held.join();
+        // More than the accepting thread takes in one turn.
+        List<Socket> queued = new ArrayList<>();
+        for (int i = 0; i < 100; i++) queued.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        Thread closer = Thread.ofPlatform().start(stopping::close);
+        for (int i = 0; i < 25 && accepts(port); i++) Thread.sleep(20);
+        acceptsAgain.complete(null);
+        for (Socket socket : queued) {
+            try (socket) {
+                assertThat(askIfReady(socket)).startsWith("HTTP/1.1 200");
+            }
+        }
+        closer.join();
+        own.close().await();
     }
 
     private static String askIfReady(Socket socket) throws IOException {
