@@ -1,5 +1,6 @@
 package io.sluice.blob.s3;
 
+import java.util.concurrent.TimeoutException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
@@ -36,6 +37,11 @@ final class Call {
     private static final int COPY_BUFFER_BYTES = 512 * 1024;
 
     private static final long GATHER_NANOS = 10_000_000;
+    /** The first request of a JVM spends a while loading the SDK, which is no fault of the store's. */
+    private static final long LOADING_NANOS = 30_000_000_000L;
+
+    private static volatile boolean sdkIsLoaded;
+
     private static final ScopedValue<Call> CURRENT = ScopedValue.newInstance();
     private static final ScheduledThreadPoolExecutor WATCHDOG = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("s3-watchdog").daemon().factory());
@@ -65,7 +71,6 @@ final class Call {
     private Call(String description, Duration stallTimeout) {
         this.description = description;
         this.stallNanos = stallTimeout.toNanos();
-        this.deadlineNanos = System.nanoTime() + stallNanos;
     }
 
     static <T> CompletableFuture<T> start(
@@ -77,7 +82,7 @@ final class Call {
         });
         threads.execute(() -> {
             try {
-                result.complete(call.run(request));
+                result.complete(call.run(request, result));
             } catch (Throwable e) {
                 result.completeExceptionally(call.classify(e));
             }
@@ -92,12 +97,17 @@ final class Call {
     void abortWith(Abortable request) {
         connection = request;
         if (abandoned) request.abort();
-        // The first request of a JVM spends a while loading the SDK, which is no fault of the store's.
-        deadlineNanos = System.nanoTime() + stallNanos;
+        sdkIsLoaded = true;
+        restartClock();
+    }
+
+    private void restartClock() {
+        deadlineNanos = System.nanoTime() + stallNanos + (sdkIsLoaded ? 0 : LOADING_NANOS);
     }
 
     /** As S3's headers give it. The time for the request starts afterwards. */
     String checksumOf(BlobStore.Body body) throws IOException {
+        inLocalWork = true;
         try {
             return Base64.getEncoder()
                     .encodeToString(ByteBuffer.allocate(Integer.BYTES)
@@ -106,6 +116,9 @@ final class Call {
         } catch (IOException | RuntimeException e) {
             localFailure = e;
             throw e;
+        } finally {
+            restartClock();
+            inLocalWork = false;
         }
     }
 
@@ -143,10 +156,11 @@ final class Call {
         });
     }
 
-    private <T> T run(Request<T> request) throws IOException {
+    private <T> T run(Request<T> request, CompletableFuture<T> result) throws IOException {
+        restartClock();
         long period = stallNanos / 10;
         ScheduledFuture<?> watch =
-                WATCHDOG.scheduleWithFixedDelay(this::abandonIfLate, period, period, TimeUnit.NANOSECONDS);
+                WATCHDOG.scheduleWithFixedDelay(() -> watch(result), period, period, TimeUnit.NANOSECONDS);
         try {
             return ScopedValue.where(CURRENT, this).call(() -> request.send(this));
         } finally {
@@ -178,9 +192,13 @@ final class Call {
 
     /** The caller may block on its disk or pace itself, so that time does not count against the store. */
     private int locally(LocalWork work) throws IOException {
-        if (abandoned) throw new IOException("abandoned");
         long started = System.nanoTime();
+        // In this order, the watchdog sees the work or the work sees that it is too late.
         inLocalWork = true;
+        if (abandoned) {
+            inLocalWork = false;
+            throw new IOException("abandoned");
+        }
         try {
             int count = work.run();
             long now = System.nanoTime();
@@ -194,8 +212,17 @@ final class Call {
         }
     }
 
-    private void abandonIfLate() {
-        if (!inLocalWork && connection != null && System.nanoTime() - deadlineNanos > 0) abandon();
+    /** A thread that waits for credentials or a name server has no connection to close, so the caller is answered without it. */
+    private void watch(CompletableFuture<?> result) {
+        boolean givenUp = abandoned;
+        if (inLocalWork) return;
+        if (givenUp) {
+            String cause = connection == null ? "timed out before it was sent, waiting for credentials" : "timed out";
+            BlobException timeout = new BlobException(Kind.UNKNOWN, description + ": " + cause, new TimeoutException());
+            if (!result.isDone()) Thread.startVirtualThread(() -> result.completeExceptionally(timeout));
+        } else if (System.nanoTime() - deadlineNanos > 0) {
+            abandon();
+        }
     }
 
     private void abandon() {
