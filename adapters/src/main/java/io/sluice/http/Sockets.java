@@ -1,15 +1,16 @@
 package io.sluice.http;
 
-import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelException;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 
 /** What the kernel knows of a socket, and can do for it. */
 public final class Sockets {
     private static final int SOL_SOCKET = 1;
-    private static final ChannelOption<Integer> SO_BINDTOIFINDEX = new IntegerUnixChannelOption("SO_BINDTOIFINDEX", SOL_SOCKET, 62);
+    private static final ChannelOption<Integer> SO_BINDTOIFINDEX =
+            new IntegerUnixChannelOption("SO_BINDTOIFINDEX", SOL_SOCKET, 62);
 
     private Sockets() {}
 

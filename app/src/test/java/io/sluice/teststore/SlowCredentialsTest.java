@@ -23,14 +23,24 @@ final class SlowCredentialsTest {
         try (TestStore store = new TestStore(TestStore.localSettings(directory));
                 S3BlobStore client = new S3BlobStore(
                         new S3Settings(
-                                store.urls(), "us-east-1", "sluice", credentials::join, "slow", null, 4, Duration.ofMillis(500)),
+                                store.urls(),
+                                "us-east-1",
+                                "sluice",
+                                credentials::join,
+                                "slow",
+                                null,
+                                4,
+                                Duration.ofMillis(500)),
                         request -> sender.complete(Thread.startVirtualThread(request)),
                         _ -> {})) {
             BlobStore healthy = store.client("healthy");
             assertThat(TestStore.failureOf(healthy.get("a"))).isEqualTo(Kind.NOT_FOUND);
 
             CompletableFuture<String> put = client.put("a", BlobStore.Body.of(new byte[1]), BlobStore.Condition.NONE);
-            assertThat(put).failsWithin(Duration.ofSeconds(20)).withThrowableThat().withMessageContaining("credentials");
+            assertThat(put)
+                    .failsWithin(Duration.ofSeconds(20))
+                    .withThrowableThat()
+                    .withMessageContaining("credentials");
 
             credentials.complete(AwsBasicCredentials.create("key", "secret"));
             sender.join().join();

@@ -133,6 +133,11 @@ public record LayoutDelta(
                 in.flag(),
                 in.strings(),
                 in.strings(),
-                new Layout.Goal(in.count(), in.count(), in.strings(), in.choice(Layout.Pin.values()), new Layout.Order(in.strings(), in.choice(Layout.Pin.values()))));
+                new Layout.Goal(
+                        in.count(),
+                        in.count(),
+                        in.strings(),
+                        in.choice(Layout.Pin.values()),
+                        new Layout.Order(in.strings(), in.choice(Layout.Pin.values()))));
     }
 }

@@ -47,6 +47,7 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                 in.number(),
                 in.number(),
                 in.list(_ -> new Entry(in.string(), in.string(), in.flag(), in.fixedLong())),
-                in.fixedLong(), Orders.readFrom(in));
+                in.fixedLong(),
+                Orders.readFrom(in));
     }
 }

@@ -1,8 +1,8 @@
 package io.sluice.control;
 
-import io.sluice.cluster.Stamp;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
+import io.sluice.cluster.Stamp;
 import java.util.Map;
 
 /** What the rest of a node has to do with its membership. No call may block. */

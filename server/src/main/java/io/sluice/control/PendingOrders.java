@@ -1,6 +1,5 @@
 package io.sluice.control;
 
-import java.util.function.Predicate;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Stamp;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Operators' orders that are in the layout and not yet acknowledged. The next controller may continue from any one node's
@@ -51,8 +51,9 @@ final class PendingOrders {
     }
 
     void acknowledge() {
-        List<Order> confirmed =
-                orders.stream().filter(order -> order.awaited.isEmpty() && isStored.test(order.layout)).toList();
+        List<Order> confirmed = orders.stream()
+                .filter(order -> order.awaited.isEmpty() && isStored.test(order.layout))
+                .toList();
         orders.removeAll(confirmed);
         confirmed.forEach(order -> order.acknowledged.complete(null));
     }

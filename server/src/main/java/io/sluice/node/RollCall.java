@@ -1,7 +1,5 @@
 package io.sluice.node;
 
-import io.sluice.format.Orders;
-import io.sluice.cluster.Stamp;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -10,7 +8,9 @@ import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
+import io.sluice.cluster.Stamp;
 import io.sluice.control.Attendance;
+import io.sluice.format.Orders;
 import io.sluice.format.Roll;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;

@@ -1,13 +1,13 @@
 package io.sluice.rest;
 
-import java.util.concurrent.TimeUnit;
-import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.channel.ChannelHandlerContext;
-import io.sluice.http.Sockets;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.sluice.http.Sockets;
 import io.sluice.http.VertxInternals;
 import io.vertx.core.http.HttpConnection;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

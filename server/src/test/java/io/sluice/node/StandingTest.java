@@ -2,10 +2,10 @@ package io.sluice.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.format.Orders;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
+import io.sluice.format.Orders;
 import io.sluice.format.Roll;
 import io.sluice.node.Standing.State;
 import io.sluice.runtime.Clock;

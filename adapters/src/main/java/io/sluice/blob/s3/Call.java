@@ -1,6 +1,5 @@
 package io.sluice.blob.s3;
 
-import java.util.concurrent.TimeoutException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
@@ -19,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;

@@ -39,7 +39,8 @@ final class ColdStart {
     boolean waitsForDisks(long nowMillis) {
         if (!waiting) return false;
         if (!knowsCatalog) return true;
-        boolean lacksOrderedNode = state.nodes.values().stream().anyMatch(node -> !node.alive && !node.draining && !node.intended.isEmpty());
+        boolean lacksOrderedNode = state.nodes.values().stream()
+                .anyMatch(node -> !node.alive && !node.draining && !node.intended.isEmpty());
         if (lacksOrderedNode && nowMillis - lastJoinMillis < MISSING_DISKS_WAIT_MILLIS) return true;
         Map<ShardId, Integer> found = new HashMap<>();
         state.nodes.values().forEach(node -> node.stored.forEach(id -> found.merge(id, 1, Integer::sum)));

@@ -1,7 +1,7 @@
 package io.sluice.cluster.plan;
 
-import io.sluice.cluster.Layout;
 import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Pin;
 import io.sluice.error.SluiceException;
 import java.util.ArrayDeque;

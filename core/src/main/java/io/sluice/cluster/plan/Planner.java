@@ -1,6 +1,5 @@
 package io.sluice.cluster.plan;
 
-import java.util.stream.Collectors;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
@@ -15,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,8 +225,7 @@ public final class Planner {
         // The first index deals the nodes afresh, so there is no need to as each one joins.
         if (state.shards.isEmpty()) return;
         state.nodes.values().forEach(draft::touch);
-        boolean placed =
-                state.shards.values().stream().anyMatch(ShardState::isPlaced);
+        boolean placed = state.shards.values().stream().anyMatch(ShardState::isPlaced);
         List<NodeState> nodes = nodesToSeat(placed);
         if (placed) state.groups.seat(nodes);
         else state.groups.seatAfresh(nodes, state.shards.keySet());
