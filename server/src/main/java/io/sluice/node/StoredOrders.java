@@ -22,8 +22,9 @@ final class StoredOrders {
         layout.shards().forEach((shard, assignment) -> {
             Layout.Order order = assignment.goal().order();
             if (order.pin() == Pin.NONE) return;
-            List<String> copies =
-                    order.copies().stream().filter(layout.nodes()::containsKey).toList();
+            List<String> copies = order.copies().stream()
+                    .filter(node -> layout.nodes().containsKey(node))
+                    .toList();
             if (copies.isEmpty()) return;
             boolean primary = order.pin() == Pin.COPIES_AND_PRIMARY
                     && copies.getFirst().equals(order.copies().getFirst());
