@@ -1,6 +1,8 @@
 package io.sluice.query;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.lucene.index.Term;
@@ -19,15 +21,38 @@ import org.apache.lucene.util.automaton.ByteRunAutomaton;
 public final class WantedText extends QueryVisitor {
     private final Set<Query> parts = new LinkedHashSet<>();
 
+    private final Map<Query, Integer> fieldsByFuzzyWord = new HashMap<>();
+    private final boolean anyField;
+    private final int fieldsAtOnce;
     private long fuzzyBytes;
 
-    private WantedText() {}
+    private WantedText(boolean anyField, int fieldsAtOnce) {
+        this.anyField = anyField;
+        this.fieldsAtOnce = fieldsAtOnce;
+    }
 
-    /** Matches any of them. */
-    public static Query of(Query query) {
-        WantedText wanted = new WantedText();
+    /**
+     * Matches any of them.
+     *
+     * @param anyField whether the highlighter takes no notice of which field a word was looked for in
+     * @param fieldsAtOnce for how many fields it looks in one text
+     */
+    public static Query of(Query query, boolean anyField, int fieldsAtOnce) {
+        WantedText wanted = new WantedText(anyField, fieldsAtOnce);
         query.visit(wanted);
         return new DisjunctionMaxQuery(wanted.parts, 0);
+    }
+
+    /** Is equal for one fuzzy word in any field. */
+    public static Query regardlessOfField(Query pattern) {
+        return pattern instanceof FuzzyQuery fuzzy
+                ? new FuzzyQuery(
+                        new Term("", fuzzy.getTerm().bytes()),
+                        fuzzy.getMaxEdits(),
+                        fuzzy.getPrefixLength(),
+                        1,
+                        fuzzy.getTranspositions())
+                : pattern;
     }
 
     private static boolean isPhrase(Query query) {
@@ -48,8 +73,11 @@ public final class WantedText extends QueryVisitor {
 
     @Override
     public void consumeTermsMatching(Query query, String field, Supplier<ByteRunAutomaton> automaton) {
-        // A search builds the automata of its fuzzy words one at a time, but a highlighter keeps them all.
+        // A search builds the automata of its fuzzy words one at a time, but a highlighter keeps all those of a text.
         if (!parts.add(query) || !(query instanceof FuzzyQuery)) return;
+        int fields = fieldsByFuzzyWord.merge(regardlessOfField(query), 1, Integer::sum);
+        if (anyField && fields > 1) parts.remove(query);
+        if (fields > fieldsAtOnce) return;
         long bytes = automaton.get().ramBytesUsed();
         Automatons.count(bytes);
         fuzzyBytes += bytes;

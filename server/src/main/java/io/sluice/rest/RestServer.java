@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.memory.HeapShares;
 import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.metrics.RequestMetrics;
 import io.sluice.security.Authenticator;
 import io.sluice.security.Role;
@@ -102,6 +103,7 @@ public final class RestServer implements AutoCloseable {
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final ListeningSocket socket = new ListeningSocket();
     private final OpenConnections connections;
+    private final Pipelining pipelining;
     private final Exchange.Services services;
     private final BooleanSupplier ready;
     private final Duration linger;
@@ -116,6 +118,7 @@ public final class RestServer implements AutoCloseable {
         this.ready = ready;
         this.linger = options.linger();
         this.connections = new OpenConnections(options.maxConnections());
+        this.pipelining = new Pipelining(options.maxConnections());
         Route metrics = Route.named("metrics", Role.READ)
                 .on("GET", "/_metrics")
                 .to(_ -> CompletableFuture.supplyAsync(() -> scrape(registry), workers));
@@ -198,6 +201,7 @@ public final class RestServer implements AutoCloseable {
                 .connectionHandler(connection -> {
                     connections.onOpened(context.owner(), connection);
                     socket.learnFrom(connection);
+                    pipelining.watch(connection);
                     Lingering.addTo(connection, linger);
                 })
                 .requestHandler(request -> handle(context, backlog, request))
@@ -219,10 +223,9 @@ public final class RestServer implements AutoCloseable {
         }
         // A load balancer has no password, and the answer tells it nothing else.
         boolean isReady = ready.getAsBoolean();
-        request.response()
-                .setStatusCode(isReady ? 200 : 503)
-                .putHeader(HttpHeaders.CONTENT_TYPE, RestResponse.JSON)
-                .end("{\"ready\":" + isReady + "}");
+        request.response().setStatusCode(isReady ? 200 : 503).putHeader(HttpHeaders.CONTENT_TYPE, RestResponse.JSON);
+        byte[] body = ("{\"ready\":" + isReady + "}").getBytes(StandardCharsets.UTF_8);
+        Outgoing.send(request, body, MemoryClaim.uncounted());
     }
 
     private static RestResponse scrape(PrometheusMeterRegistry registry) {

@@ -41,8 +41,8 @@ class LongRewritesTest {
 
     @Test
     void aHighlighterCountsItsFuzzyWords() {
-        WantedText.of(index.compile(anyOf("fuzzy", "lampshades")));
-        assertThatThrownBy(() -> WantedText.of(index.compile(anyOf("fuzzy", "abcdefghij".repeat(90)))))
+        WantedText.of(index.compile(anyOf("fuzzy", "lampshades")), false, 1);
+        assertThatThrownBy(() -> WantedText.of(index.compile(anyOf("fuzzy", "abcdefghij".repeat(90))), false, 1))
                 .hasMessageContaining("to highlight");
     }
 }

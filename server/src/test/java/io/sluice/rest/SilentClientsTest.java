@@ -1,6 +1,7 @@
 package io.sluice.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.sluice.http.Vertxes;
 import io.sluice.json.Json;
@@ -10,6 +11,7 @@ import io.sluice.security.Role;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -67,6 +69,30 @@ class SilentClientsTest {
         for (Socket socket : noHeaders)
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         assertThat(ask(user, WHOLE)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aClientThatSendsAheadAndReadsNothingIsCutOffAtOnceAndItsRoomComesBack() throws IOException {
+        assertThat(probeWithoutReading()).succeedsWithin(Duration.ofSeconds(25));
+
+        int fewEnough = 3 * Pipelining.SHARE;
+        Socket next = open("");
+        for (int round = 0; round < 5; round++) {
+            next.getOutputStream().write(WHOLE.repeat(fewEnough).getBytes(StandardCharsets.UTF_8));
+            for (int i = 0; i < fewEnough; i++) assertThat(ask(next, "")).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    /** Completes once the server has closed the connection. */
+    private CompletableFuture<Void> probeWithoutReading() throws IOException {
+        Socket deaf = new Socket();
+        sockets.add(deaf);
+        deaf.setReceiveBufferSize(1024);
+        deaf.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
+        byte[] probes = "GET /_ready HTTP/1.1\r\nHost: x\r\n\r\n".repeat(900).getBytes(StandardCharsets.UTF_8);
+        return CompletableFuture.runAsync(() -> assertThatIOException().isThrownBy(() -> {
+            while (true) deaf.getOutputStream().write(probes);
+        }));
     }
 
     private Socket open(String start) throws IOException {

@@ -143,4 +143,15 @@ class FixedViewTest {
         client.catalog.unansweredMillis = 1;
         assertFails(client.request("search", "index=unknown&timeout=50ms", ""), 503, "Time exceeded");
     }
+
+    @Test
+    void aSearchThatAllowsPartialResultsHasNoneIfItsTermsComeTooLate() {
+        String excluding =
+                "{'query':{'bool':{'must_not':{'terms':{'brand':{'index':'users','id':'ann','path':'hidden'}}}}}}";
+        assertFails(client.request("search", "timeout=50ms", excluding), 503, "Time exceeded");
+        JsonNode partial = client.search("timeout=50ms&allow_partial_search_results=true", excluding);
+        assertThat(partial.path("timed_out").asBoolean()).isTrue();
+        assertThat(partial.at("/_shards/failed").asInt()).isEqualTo(2);
+        assertThat(ids(partial)).isEmpty();
+    }
 }

@@ -14,6 +14,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.AfterAll;
@@ -69,6 +72,29 @@ class HighlightTest {
         JsonNode answer = rig.node("client")
                 .search("", "{'_source':false,'query':" + query + ",'highlight':{'fields':{'*':{}}," + options + "}}");
         assertThat(answer.at("/hits/hits/0/highlight")).isEqualTo(json(expected));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void fuzzyWordsCountOnceHoweverManyFieldsAreSearched(boolean requireFieldMatch) throws IOException {
+        ObjectNode mappings = Json.object();
+        var query = new BooleanQuery.Builder();
+        for (int i = 0; i < 200; i++) {
+            mappings.withObjectProperty("properties").putObject("f" + i).put("type", "text");
+            for (String word : List.of("lampshades", "porcelaine", "embroidered", "victorian"))
+                query.add(new FuzzyQuery(new Term("f" + i, word)), BooleanClause.Occur.SHOULD);
+        }
+        var options = SearchRequest.parse(Options.of(
+                        "search",
+                        json("{'highlight':{'fields':{'f7':{}},'require_field_match':" + requireFieldMatch + "}}")))
+                .contents()
+                .highlights();
+        var highlighter = new Highlighter(options, Schema.of(Json.object(), mappings), _ -> query.build());
+        assertThat(highlighter
+                        .highlight(Json.toBytes(json("{'f7':'a lampshade'}")), () -> {})
+                        .at("/f7/0")
+                        .asText())
+                .isEqualTo("a <em>lampshade</em>");
     }
 
     @Test

@@ -71,8 +71,8 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
         this.routes = new SearchEndpoints(
                         service,
                         new IndexResolver(catalog),
-                        (_, _, _, _) -> CompletableFuture.failedFuture(
-                                new UnsupportedOperationException("the rig has no gets")))
+                        // The rig has no primaries, so a terms lookup is never answered.
+                        (_, _, _, _) -> new CompletableFuture<>())
                 .routes();
     }
 

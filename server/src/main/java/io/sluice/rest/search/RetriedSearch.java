@@ -9,6 +9,8 @@ import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.gather.Search;
 import io.sluice.search.message.SearchBody;
+import io.sluice.search.message.TermsLookup;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -16,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * One search of a client's. It starts again from its index names when events overtake it: an index that they stood for is
@@ -79,29 +82,45 @@ final class RetriedSearch {
 
     private CompletableFuture<Answer> attempt(Moment started) {
         return Cancellable.then(
-                inTime(searches.resolve(parameters, body, started), started),
+                inTime(searches.resolve(parameters, body, started), started, () -> withoutTerms(started)),
                 search -> Cancellable.recover(
                         runner.apply(search),
                         failure -> lostAnIndex(failure) && takeRetry(search)
                                 // Another node may have been the first to hear of it.
-                                ? Cancellable.then(inTime(searches.resolver().latest(), started), _ -> attempt(started))
+                                ? Cancellable.then(
+                                        inTime(searches.resolver().latest(), started, this::timeExceeded),
+                                        _ -> attempt(started))
                                 : CompletableFuture.failedFuture(failure)));
     }
 
     /** The gatherer keeps the timeout only once the shards are known. */
-    private <T> CompletableFuture<T> inTime(CompletableFuture<T> lookUp, Moment started) {
+    private <T> CompletableFuture<T> inTime(
+            CompletableFuture<T> lookUp, Moment started, Supplier<CompletableFuture<T>> ifLate) {
         if (lookUp.isDone()) return lookUp;
-        long timeoutMillis = parameters.timeout(body.request()).toMillis();
         return Cancellable.recover(
-                lookUp.orTimeout(timeoutMillis - started.ageMillis(), TimeUnit.MILLISECONDS),
-                failure -> CompletableFuture.failedFuture(
-                        failure instanceof TimeoutException
-                                ? new SluiceException(
-                                        503,
-                                        "search_phase_execution_exception",
-                                        "Time exceeded: finding its indices, point in time or terms took the search past "
-                                                + timeoutMillis + " ms")
-                                : failure));
+                lookUp.orTimeout(timeoutMillis() - started.ageMillis(), TimeUnit.MILLISECONDS),
+                failure ->
+                        failure instanceof TimeoutException ? ifLate.get() : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A partial answer names the shards that it lacks. With no time left none is asked, so the terms are not missed. */
+    private CompletableFuture<Search> withoutTerms(Moment started) {
+        if (!parameters.allowPartial() || body.lookups().isEmpty()) return timeExceeded();
+        CompletableFuture<Search> search =
+                searches.resolve(parameters, TermsLookup.inline(body, _ -> Optional.empty()), started);
+        return search.isDone() ? search.thenApply(Search::outOfTime) : timeExceeded();
+    }
+
+    private <T> CompletableFuture<T> timeExceeded() {
+        return CompletableFuture.failedFuture(new SluiceException(
+                503,
+                "search_phase_execution_exception",
+                "Time exceeded: finding its indices, point in time or terms took the search past " + timeoutMillis()
+                        + " ms"));
+    }
+
+    private long timeoutMillis() {
+        return parameters.timeout(body.request()).toMillis();
     }
 
     /** A point in time stands for the same indices for good. */

@@ -44,11 +44,22 @@ public final class Gatherer {
         if (underWay.get() >= MAX_UNDER_WAY)
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("this node has " + MAX_UNDER_WAY + " searches under way"));
+        if (search.allowPartial() && !search.timeLeft().isPositive())
+            return CompletableFuture.completedFuture(unasked(search));
         Run run = new Run(search);
         underWay.incrementAndGet();
         run.result.whenComplete((_, _) -> underWay.decrementAndGet());
         run.query();
         return run.result;
+    }
+
+    private static Gathered unasked(Search search) {
+        var late = new Target.Miss("none", Target.Why.TIMED_OUT, "was asked, since no time was left");
+        return merge(
+                search,
+                search.shards().stream()
+                        .<Part>map(shard -> new Part.Failed(Target.of(shard).missed(late)))
+                        .toList());
     }
 
     private static Gathered merge(Search search, List<Part> parts) {

@@ -31,6 +31,11 @@ public record Search(
     /** A call may count this many times its even share of the matches that the request counts. */
     private static final int UNEVENNESS = 4;
 
+    /** The same search, for which no shard is asked. */
+    public Search outOfTime() {
+        return new Search(task, shards, preference, allowPartial, Duration.ZERO, started, memory);
+    }
+
     public Duration timeLeft() {
         return timeout.minusMillis(started.ageMillis());
     }

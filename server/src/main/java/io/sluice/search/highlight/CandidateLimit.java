@@ -1,6 +1,7 @@
 package io.sluice.search.highlight;
 
 import io.sluice.error.SluiceException;
+import io.sluice.query.WantedText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -68,6 +69,7 @@ final class CandidateLimit extends AnalyzerWrapper {
     }
 
     private void learnWanted() {
+        Set<Query> seen = new HashSet<>();
         wanted.visit(new QueryVisitor() {
             @Override
             public void consumeTerms(Query query, Term... found) {
@@ -76,7 +78,7 @@ final class CandidateLimit extends AnalyzerWrapper {
 
             @Override
             public void consumeTermsMatching(Query query, String field, Supplier<ByteRunAutomaton> pattern) {
-                patterns.add(pattern.get());
+                if (seen.add(WantedText.regardlessOfField(query))) patterns.add(pattern.get());
             }
         });
     }

@@ -55,9 +55,17 @@ public final class Highlighter {
     /** The compiler is given a {@code highlight_query}, or null for the search's own query. */
     public Highlighter(List<Highlight> highlights, Schema schema, Function<@Nullable JsonNode, Query> compiler) {
         this.schema = schema;
-        Map<@Nullable JsonNode, Query> compiled = new HashMap<>();
+        record Wanted(@Nullable JsonNode query, boolean anyField) {}
+        Map<Wanted, Query> compiled = new HashMap<>();
+        int fieldsAtOnce = 1
+                + highlights.stream()
+                        .mapToInt(options -> options.matchedFields().size())
+                        .max()
+                        .orElse(0);
         for (Highlight options : highlights) {
-            Query wanted = compiled.computeIfAbsent(options.query(), json -> WantedText.of(compiler.apply(json)));
+            Query wanted = compiled.computeIfAbsent(
+                    new Wanted(options.query(), !options.requireFieldMatch()),
+                    key -> WantedText.of(compiler.apply(key.query()), key.anyField(), fieldsAtOnce));
             for (MappedField field : schema.fieldsMatching(options.pattern())) {
                 if (field instanceof MappedTerms) targets.put(field.name(), new Target(field, options, wanted));
             }
