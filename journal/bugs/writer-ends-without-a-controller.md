@@ -10,4 +10,4 @@
 
 **Cost.** None with a controller. A shard whose node is gone still needs one.
 
-**Test.** `UnledWriterTest`.
+**Test.** `NodeStandingTest`.

@@ -16,4 +16,9 @@ public interface ClusterView {
     default boolean isUnled() {
         return false;
     }
+
+    /** Whether an earlier process with this node's name may still be serving copies, out of every writer's reach. */
+    default boolean mayHaveTwin() {
+        return false;
+    }
 }

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param epoch that of the layout which it was taken from
  * @param version the same
  * @param challenge 0, or a number put there by a node that wants to know whether this controller still runs
+ * @param beat 0, or a number that its controller changes every second because another could be elected beside it
  */
-public record Roll(long epoch, long version, List<Entry> entries, long challenge, Orders orders) {
+public record Roll(long epoch, long version, List<Entry> entries, long challenge, long beat, Orders orders) {
     public static final String KEY = "members";
 
     /** A node. Its incarnation is the run of its process that answers the controller, or 0 if none does. */
@@ -26,7 +27,7 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
     }
 
     public Roll challenged(long number) {
-        return new Roll(epoch, version, entries, number, orders);
+        return new Roll(epoch, version, entries, number, beat, orders);
     }
 
     public byte[] encode() {
@@ -38,7 +39,7 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                                 .string(entry.address())
                                 .flag(entry.alive())
                                 .fixedLong(entry.incarnation()))
-                .fixedLong(challenge)));
+                .fixedLong(challenge).fixedLong(beat)));
     }
 
     public static Roll decode(byte[] bytes) {
@@ -47,7 +48,6 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                 in.number(),
                 in.number(),
                 in.list(_ -> new Entry(in.string(), in.string(), in.flag(), in.fixedLong())),
-                in.fixedLong(),
-                Orders.readFrom(in));
+                in.fixedLong(), in.fixedLong(), Orders.readFrom(in));
     }
 }

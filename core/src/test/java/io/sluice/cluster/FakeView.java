@@ -10,6 +10,7 @@ public final class FakeView implements ClusterView {
     private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
     private volatile Layout layout = Layout.NONE;
     private volatile boolean unled;
+    private volatile boolean twin;
 
     public FakeView(String name) {
         this.name = name;
@@ -43,5 +44,14 @@ public final class FakeView implements ClusterView {
     @Override
     public boolean isUnled() {
         return unled;
+    }
+
+    public void setMayHaveTwin(boolean next) {
+        twin = next;
+    }
+
+    @Override
+    public boolean mayHaveTwin() {
+        return twin;
     }
 }

@@ -166,7 +166,7 @@ final class Agent implements AutoCloseable {
         Report base = lastReport != null && lastReport.number() == probe.knownReport() ? lastReport : null;
         boolean led = probe.inOffice() && probe.epoch() >= layout.epoch();
         if (led) ledAtNanos = probedAtNanos;
-        host.onProbe(led && base != null);
+        host.onProbe(led && base != null, probe.unrivalled());
         long number = lastReport == null ? self.incarnation() : lastReport.number() + 1;
         lastReport = new Report(
                 number,

@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import java.util.stream.Collectors;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.Election;
 import io.sluice.cluster.Layout;
@@ -36,7 +37,7 @@ final class Controller implements Prober.Listener {
     enum Outcome {
         /** Another controller has a higher epoch. */
         OUTRANKED,
-        /** It cannot reach most of the nodes, though the coordinator can. */
+        /** It cannot reach most of the nodes, though the coordinator or another controller can. */
         CUT_OFF,
         STOPPED
     }
@@ -55,6 +56,7 @@ final class Controller implements Prober.Listener {
     private @Nullable Outcome outcome;
     private boolean planScheduled;
     private boolean mayActLately;
+    private boolean unrivalledLately;
     private long plannedAtMillis;
     private Map<String, Registration> lastRegistered = Map.of();
     /** The nodes that have reported since they were last gone, with the run of their process that did. */
@@ -156,10 +158,15 @@ final class Controller implements Prober.Listener {
         return isPlanning() && mayActLately;
     }
 
+    @Override
+    public boolean isUnrivalled() {
+        return unrivalledLately;
+    }
+
     /** Null unless it is in office. */
     @Nullable
     Attendance attendance() {
-        return planner != null && isInOffice() ? new Attendance(planner.layout(), Map.copyOf(incarnations)) : null;
+        return planner != null && isInOffice() ? new Attendance(planner.layout(), Map.copyOf(incarnations), unrivalledLately, election.leads()) : null;
     }
 
     /** Whether it has read the catalog in this term, without which it places no shard. */
@@ -237,9 +244,15 @@ final class Controller implements Prober.Listener {
     }
 
     private void gather() {
-        if (!lastRegistered.isEmpty()) campaign.advance();
+        if (!lastRegistered.isEmpty() && !facesIncumbent()) campaign.advance();
         else if (election.leads()) campaign.prolong();
         else stop();
+    }
+
+    private boolean facesIncumbent() {
+        return agent.host().knowsOfIncumbent(epoch(), () -> prober.reports().stream()
+                .map(Report::registration)
+                .collect(Collectors.toMap(Registration::name, Registration::incarnation, (first, _) -> first)));
     }
 
     private void takeOffice(Layout inherited) {
@@ -287,8 +300,9 @@ final class Controller implements Prober.Listener {
         plannedAtMillis = now;
         Map<String, Registration> registered = election.registered();
         mayActLately = mayAct(registered);
+        unrivalledLately = registered != null && prober.detector.hasHeardHalf(now);
         if (!mayActLately) return;
-        if (registered != null && prober.detector.isCutOff(now)) {
+        if (registered != null && (prober.detector.isCutOff(now) || facesIncumbent())) {
             end(Outcome.CUT_OFF);
             return;
         }

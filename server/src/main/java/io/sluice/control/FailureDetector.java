@@ -47,6 +47,10 @@ final class FailureDetector {
         boolean refuses() {
             return refusals >= 2;
         }
+
+        boolean seemsAlive(long nowMillis) {
+            return refusals == 0 && !gone && nowMillis - heardAtMillis < SILENCE_MILLIS;
+        }
     }
 
     private final Map<String, Contact> contacts = new TreeMap<>();
@@ -129,11 +133,12 @@ final class FailureDetector {
 
     /** Without the coordinator's backing, a controller may act only while this holds, or two could fight over the shards. */
     boolean hearsMajority(long nowMillis) {
-        return 2
-                        * count(contact -> contact.refusals == 0
-                                && !contact.gone
-                                && nowMillis - contact.heardAtMillis < SILENCE_MILLIS)
-                > contacts.size();
+        return 2 * count(contact -> contact.seemsAlive(nowMillis)) > contacts.size();
+    }
+
+    /** While this holds, the rest cannot be another controller's majority. */
+    boolean hasHeardHalf(long nowMillis) {
+        return 2 * count(contact -> contact.everAnswered && contact.seemsAlive(nowMillis)) >= contacts.size();
     }
 
     /** Whether most nodes have been out of reach for longer than the coordinator takes to drop a dead one. */

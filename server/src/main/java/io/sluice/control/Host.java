@@ -1,5 +1,6 @@
 package io.sluice.control;
 
+import java.util.function.Supplier;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
@@ -10,8 +11,13 @@ public interface Host {
     /** For a node that has no bucket. */
     Host NONE = new Host() {};
 
-    /** A probe has come. It confirms the last if a controller in office has had the answer to that one. */
-    default void onProbe(boolean confirmsLast) {}
+    /** A probe has come. It confirms the last if a controller in office has had the answer to that one. See also {@link Probe#unrivalled}. */
+    default void onProbe(boolean confirmsLast, boolean unrivalled) {}
+
+    /** Whether another controller is at work, out of reach of this node's, which has that epoch and hears those runs of processes. */
+    default boolean knowsOfIncumbent(long epoch, Supplier<Map<String, Long>> heard) {
+        return false;
+    }
 
     /** Whether this node, which is elected and has never heard of a controller, may become one. It is asked until it agrees. */
     default boolean mayFound(Map<String, Registration> registered) {

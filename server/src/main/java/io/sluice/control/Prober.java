@@ -43,6 +43,9 @@ final class Prober {
         /** See {@link Probe#inOffice}. */
         boolean isInOffice();
 
+        /** See {@link Probe#unrivalled}. */
+        boolean isUnrivalled();
+
         /** See {@link Probe#requestShare}. */
         double requestShare(String node);
     }
@@ -180,7 +183,7 @@ final class Prober {
                         Actions.PROBE,
                         new Probe(
                                         listener.epoch(),
-                                        listener.isInOffice(),
+                                        listener.isInOffice(), listener.isUnrivalled(),
                                         known == null ? 0 : known.number(),
                                         listener.requestShare(peer.name),
                                         deltas)

@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import java.util.function.Supplier;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
@@ -30,8 +31,13 @@ final class MemberHost implements Host {
     }
 
     @Override
-    public void onProbe(boolean confirmsLast) {
-        standing.onProbe(confirmsLast);
+    public void onProbe(boolean confirmsLast, boolean unrivalled) {
+        standing.onProbe(confirmsLast, unrivalled);
+    }
+
+    @Override
+    public boolean knowsOfIncumbent(long epoch, Supplier<Map<String, Long>> heard) {
+        return roll.incumbent().isAtWorkBeside(epoch, heard);
     }
 
     @Override

@@ -168,6 +168,8 @@ final class Node {
 
         standing = new Standing(fibers, cluster, cluster.self(), catalog::onJoined);
         catalog.standOn(standing);
+        RollCall roll = new RollCall(fibers, bucket);
+        CompletableFuture<Void> predecessorGone = fibers.run(() -> roll.outlastPredecessor(cluster.self()));
         Schemas schemas = new Schemas(catalog);
         Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), memory);
         LuceneHost host = new LuceneHost(disk, resources, catalog, primaries, this::onDamage);
@@ -175,7 +177,7 @@ final class Node {
                 fibers,
                 bucket,
                 transport,
-                new OwnView(cluster, standing),
+                new OwnView(cluster, standing, predecessorGone),
                 host,
                 options.cleanupGrace.toMillis(),
                 NodeContext.PACK_BYTES,
@@ -235,7 +237,6 @@ final class Node {
                 routes,
                 meters,
                 () -> !stopping && standing.isKnown() && readiness.isReady());
-        RollCall roll = new RollCall(fibers, bucket);
         fibers.start(() -> roll.keep(cluster::attendance));
         fibers.start(() -> roll.consult(standing));
         cluster.start(new MemberHost(cluster.self(), standing, roll, disk.cluster() != null));

@@ -1,11 +1,12 @@
 package io.sluice.node;
 
+import java.util.concurrent.Future;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import java.util.function.Consumer;
 
 /** The layout together with this node's {@link Standing} in it, for replication. */
-record OwnView(ClusterView cluster, Standing standing) implements ClusterView {
+record OwnView(ClusterView cluster, Standing standing, Future<?> predecessorGone) implements ClusterView {
     @Override
     public String localNode() {
         return cluster.localNode();
@@ -24,5 +25,10 @@ record OwnView(ClusterView cluster, Standing standing) implements ClusterView {
     @Override
     public boolean isUnled() {
         return standing.state() == Standing.State.UNLED;
+    }
+
+    @Override
+    public boolean mayHaveTwin() {
+        return !predecessorGone.isDone();
     }
 }

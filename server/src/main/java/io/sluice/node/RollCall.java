@@ -36,16 +36,22 @@ final class RollCall {
 
     private final Fibers fibers;
     private final Bucket bucket;
+    private final Incumbent incumbent;
     private volatile Stamp storedLayout = Stamp.NONE;
     private volatile Orders lastClustersOrders = Orders.NONE;
 
     RollCall(Fibers fibers, Bucket bucket) {
         this.fibers = fibers;
         this.bucket = bucket;
+        this.incumbent = new Incumbent(fibers);
     }
 
     Fibers fibers() {
         return fibers;
+    }
+
+    Incumbent incumbent() {
+        return incumbent;
     }
 
     /** The newest layout whose members and orders {@link #keep} has stored. Any thread may ask. */
@@ -58,25 +64,34 @@ final class RollCall {
         return lastClustersOrders;
     }
 
-    /** Stores each change of the members or orders while this node is the controller, and undoes what anybody else writes. */
+    /** Stores each change of the members or orders while this node is the controller, and undoes what anybody else writes. The roll beats while
+     * the coordinator may elect another, and for the rest of a term in which a stranger has replaced it. */
     void keep(Supplier<@Nullable Attendance> office) {
         Roll stored = null;
         long checkedAt = 0;
+        long contestedEpoch = 0;
+        // The last beat of a predecessor may land after this controller's first write, so the first check comes soon.
+        long checkedEpoch = 0;
         while (true) {
             fibers.sleep(LOOK_MILLIS);
             Attendance attendance = office.get();
             if (attendance == null) continue;
-            Roll due = rollOf(attendance);
+            boolean beats = !attendance.elected() || attendance.layout().epoch() == contestedEpoch;
+            Roll due = rollOf(attendance, beats ? fibers.random().nextLong() | 1 : 0);
             try {
                 if (stored != null
                         && stored.epoch() == due.epoch()
                         && stored.entries().equals(due.entries())
-                        && stored.orders().equals(due.orders())) {
+                        && stored.orders().equals(due.orders()) && (stored.beat() != 0) == beats) {
                     storedLayout = Stamp.of(attendance.layout());
-                    if (fibers.millis() - checkedAt < CHECK_MILLIS) continue;
+                    boolean calm = attendance.unrivalled() && !beats && checkedEpoch == due.epoch();
+if (fibers.millis() - checkedAt < (calm ? CHECK_MILLIS : READ_MILLIS)) continue;
                     checkedAt = fibers.millis();
+                    checkedEpoch = due.epoch();
                     Stored<Roll> found = read();
-                    if (found == null || !found.value().equals(stored)) stored = null;
+                    if (found == null || beats || !found.value().equals(stored)) stored = null;
+                    if (found != null && found.value().beat() == 0 && Incumbent.isForeign(found.value(), due.epoch(), attendance.incarnations()))
+                        contestedEpoch = due.epoch();
                 } else {
                     stored = null;
                     requests().putWhole(Roll.KEY, BlobStore.Body.of(due.encode()));
@@ -92,20 +107,41 @@ final class RollCall {
         }
     }
 
-    /** Reads it for a node that has joined, whenever no controller calls. */
+    /** Reads it for a node that has joined, whenever no controller calls. It then undoes a challenge in the controller's place. */
     void consult(Standing standing) {
         while (true) {
             fibers.sleep(LOOK_MILLIS);
-            if (standing.isProbed() || standing.state() == Standing.State.JOINING) continue;
+            if (standing.isProbed() || (standing.state() == Standing.State.JOINING && !incumbent.mayBeAtWork())) continue;
             Moment sentAt = Moment.now(fibers);
             try {
                 Stored<Roll> found = read();
                 standing.onRoll(found == null ? null : found.value(), sentAt);
+                if (found != null && found.value().challenge() != 0 && standing.isLiveIn(found.value()))
+                    requests().write(Roll.KEY, found.value().challenged(0).encode(), found.unchanged());
             } catch (CancellationException | BlobException _) {
                 // It stays unsure.
             }
             fibers.sleep(Math.max(0, READ_MILLIS - LOOK_MILLIS - sentAt.ageMillis()));
         }
+    }
+
+    /**
+     * Returns once no earlier process with this node's name can be serving. One that is cut off goes on until it reads that it is
+     * replaced, or its last reading is too old.
+     */
+    void outlastPredecessor(Registration self) {
+        for (boolean first = true; ; fibers.sleep(READ_MILLIS)) {
+            try {
+                Stored<Roll> found = read();
+                Roll.Entry own = found == null ? null : found.value().entry(self.name());
+                if (first && own == null) return;
+                if (own != null && own.incarnation() == self.incarnation()) break;
+                first = false;
+            } catch (CancellationException | BlobException _) {
+                // Nothing is published either while the store is down.
+            }
+        }
+        fibers.sleep(Standing.NAME_KEPT_MILLIS + LOOK_MILLIS);
     }
 
     /**
@@ -149,7 +185,7 @@ final class RollCall {
         });
     }
 
-    private static Roll rollOf(Attendance attendance) {
+    private static Roll rollOf(Attendance attendance, long beat) {
         Layout layout = attendance.layout();
         List<Roll.Entry> entries = layout.nodes().values().stream()
                 .map(node -> new Roll.Entry(
@@ -158,14 +194,17 @@ final class RollCall {
                         node.alive(),
                         attendance.incarnations().getOrDefault(node.name(), 0L)))
                 .toList();
-        return new Roll(layout.epoch(), layout.version(), entries, 0, StoredOrders.of(layout));
+        return new Roll(layout.epoch(), layout.version(), entries, 0, beat, StoredOrders.of(layout));
     }
 
     /** A damaged one counts as none, and the controller replaces it. */
     private @Nullable Stored<Roll> read() {
         BlobStore.Blob blob = requests().get(Roll.KEY);
         try {
-            return blob == null ? null : Stored.of(blob, Roll::decode);
+            if (blob == null) return null;
+            Stored<Roll> found = Stored.of(blob, Roll::decode);
+            incumbent.onRoll(found.value());
+            return found;
         } catch (CorruptDataException _) {
             return null;
         }

@@ -33,7 +33,7 @@ final class Standing implements SharedCatalog.Footing {
     }
 
     /** The coordinator keeps a silent node's name for this long. */
-    private static final long NAME_KEPT_MILLIS = FailureTimers.STANDARD.session();
+    static final long NAME_KEPT_MILLIS = FailureTimers.STANDARD.session();
 
     private record Reading(@Nullable Roll roll, Moment sentAt) {}
 
@@ -42,13 +42,14 @@ final class Standing implements SharedCatalog.Footing {
     private final Registration self;
     private final Runnable onReturn;
     private volatile @Nullable Moment heardAt;
+    private volatile @Nullable Moment vouchedAt;
     private volatile @Nullable Reading reading;
 
     // Only the thread that takes probes changes these.
     private @Nullable Moment answeredAt;
     private volatile boolean wasAlive;
 
-    /** {@code onReturn} runs before each change to {@link State#MEMBER}. */
+    /** {@code onReturn} runs each time before {@link #isLiveMember} becomes true. */
     Standing(Clock clock, ClusterView cluster, Registration self, Runnable onReturn) {
         this.clock = clock;
         this.cluster = cluster;
@@ -56,16 +57,19 @@ final class Standing implements SharedCatalog.Footing {
         this.onReturn = onReturn;
     }
 
-    /** A probe may have waited out a pause in a buffer, so it vouches only for the time of the answer that it confirms. */
-    void onProbe(boolean confirmsLast) {
+    /** A probe may have waited out a pause in a buffer, so it vouches only for the time of the answer that it confirms. Only an
+     * unrivalled controller can promise that this node is told of changes, since another's nodes would count it as absent. */
+    void onProbe(boolean confirmsLast, boolean unrivalled) {
         Moment previous = answeredAt;
         answeredAt = Moment.now(clock);
         boolean alive = cluster.layout().isAlive(self.name());
         if (!alive) wasAlive = false;
         if (!confirmsLast || previous == null) return;
-        if (alive && (!wasAlive || !isProbed())) onReturn.run();
-        wasAlive = alive;
         heardAt = previous;
+        if (!unrivalled) return;
+        if (alive && (!wasAlive || !isWithinLease(vouchedAt))) onReturn.run();
+        wasAlive = alive;
+        vouchedAt = previous;
     }
 
     /** The roll is null if the bucket has none. */
@@ -74,8 +78,17 @@ final class Standing implements SharedCatalog.Footing {
     }
 
     boolean isProbed() {
-        Moment last = heardAt;
-        return last != null && last.ageMillis() < CatalogService.LEASE_MILLIS;
+        return isWithinLease(heardAt);
+    }
+
+    private static boolean isWithinLease(@Nullable Moment moment) {
+        return moment != null && moment.ageMillis() < CatalogService.LEASE_MILLIS;
+    }
+
+    /** Whether that roll has this very process as a live member. */
+    boolean isLiveIn(Roll roll) {
+        Roll.Entry own = roll.entry(self.name());
+        return own != null && own.alive() && own.incarnation() == self.incarnation();
     }
 
     State state() {
@@ -94,7 +107,7 @@ final class Standing implements SharedCatalog.Footing {
 
     @Override
     public boolean isLiveMember() {
-        return wasAlive && state() == State.MEMBER;
+        return wasAlive && isWithinLease(vouchedAt) && state() == State.MEMBER;
     }
 
     @Override
@@ -110,21 +123,24 @@ final class Standing implements SharedCatalog.Footing {
     public boolean knowsMembers() {
         if (isProbed()) return true;
         Reading last = reading;
-        return last != null && last.sentAt().ageMillis() < CatalogService.LEASE_MILLIS && newerRoll() == null;
+        return last != null && isWithinLease(last.sentAt()) && newerRoll() == null;
     }
 
-    /** The last one that it read, if that comes from a layout which has not reached this node. */
+    /** The last one that it read, if that comes from a layout which has not reached this node, or from another controller that is at work. */
     private @Nullable Roll newerRoll() {
         Reading last = reading;
         Roll roll = last == null ? null : last.roll();
-        return roll != null && new Stamp(roll.epoch(), roll.version()).isAfter(Stamp.of(cluster.layout()))
-                ? roll
-                : null;
+        if (roll == null) return null;
+        Stamp own = Stamp.of(cluster.layout());
+        return new Stamp(roll.epoch(), roll.version()).isAfter(own) || (roll.beat() != 0 && roll.epoch() != own.epoch()) ? roll : null;
     }
 
     /** Refreshes wait for copies by their node's name, so a process that may have lost it may miss them. */
     boolean holdsItsName() {
-        return isProbed() || (hasNews() && state() != State.REPLACED);
+        if (isProbed()) return true;
+        // A name that the roll has dropped is free, so the next process to take it waits for nobody.
+        Roll roll = newerRoll();
+        return hasNews() && state() != State.REPLACED && (roll == null || roll.entry(self.name()) != null);
     }
 
     private boolean hasNews() {

@@ -1,5 +1,7 @@
 package io.sluice.control;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Election;
 import io.sluice.cluster.Layout;
@@ -46,6 +48,9 @@ final class ControlledCluster implements AutoCloseable {
     final Set<String> convicted = new TreeSet<>();
 
     Network network = (_, _, _) -> 1;
+
+    /** The nodes that have read in the bucket that another controller is at work. */
+    final Set<String> seeIncumbent = ConcurrentHashMap.newKeySet();
 
     private final Map<String, Node> nodes = new TreeMap<>();
     private final FakeCatalog catalog = new FakeCatalog(1, "{}");
@@ -110,8 +115,13 @@ final class ControlledCluster implements AutoCloseable {
 
     /** As if a candidate with that epoch had reached every node, and then died. */
     void announce(long epoch) {
-        byte[] probe = new Probe(epoch, false, 0, 0, List.of()).toBytes();
+        byte[] probe = new Probe(epoch, false, false, 0, 0, List.of()).toBytes();
         for (Node node : nodes.values()) node.answer("departed", Actions.PROBE, probe, new CompletableFuture<>());
+    }
+
+    /** Those whose last probe came from an unrivalled controller. */
+    List<String> vouchedFor() {
+        return names.stream().filter(name -> nodes.get(name).vouchedFor).toList();
     }
 
     List<String> inOffice() {
@@ -163,17 +173,19 @@ final class ControlledCluster implements AutoCloseable {
         events.add(new Event(nowMillis + millis, eventCount++, work));
     }
 
-    private final class Node implements Transport, Election {
+    private final class Node implements Transport, Election, Host {
         final Registration self;
         final Agent agent;
         final Map<String, Handler> handlers = new HashMap<>();
         Controller controller;
         boolean killed;
         boolean paused;
+        volatile boolean vouchedFor;
 
         Node(String name) {
             self = new Registration(name, "zone", "http://" + name, name + ":1", 1 + nowMillis * 1_000);
             agent = new Agent(self, this, new AddressBook(), () -> StatusDelta.NOTHING, _ -> {});
+            agent.serve(this);
             agent.start();
             agent.onChange(layout -> layout.nodes().values().stream()
                     .filter(member -> !member.alive())
@@ -196,6 +208,16 @@ final class ControlledCluster implements AutoCloseable {
                         new Controller(settings, agent, this, new AddressBook(), catalog, this, clock, new Turns());
             }
             if (controller != null) controller.tick();
+        }
+
+        @Override
+        public void onProbe(boolean confirmsLast, boolean unrivalled) {
+            vouchedFor = unrivalled;
+        }
+
+        @Override
+        public boolean knowsOfIncumbent(long epoch, Supplier<Map<String, Long>> heard) {
+            return seeIncumbent.contains(self.name());
         }
 
         @Override

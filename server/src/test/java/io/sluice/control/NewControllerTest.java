@@ -125,6 +125,33 @@ class NewControllerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeThatIsCutOffWithTheCoordinatorLeavesTheOfficeToTheMajority(boolean knowsAtOnce) {
+        try (var cluster = new ControlledCluster(4)) {
+            String old = cluster.names.getLast();
+            assertThat(cluster.vouchedFor()).isEqualTo(cluster.names);
+            cluster.network = (from, to, _) -> from.equals(NEXT) == to.equals(NEXT) ? 1 : ControlledCluster.NEVER;
+            if (knowsAtOnce) cluster.seeIncumbent.add(NEXT);
+            cluster.register(List.of(NEXT));
+            cluster.elect(NEXT);
+            cluster.runFor(10_000);
+            assertThat(cluster.inOffice()).hasSize(knowsAtOnce ? 1 : 2);
+            assertThat(cluster.vouchedFor()).isEmpty();
+
+            cluster.seeIncumbent.add(NEXT);
+            cluster.runFor(10_000);
+            assertThat(cluster.inOffice()).containsExactly(old);
+
+            cluster.network = (_, _, _) -> 1;
+            cluster.register(cluster.names);
+            cluster.seeIncumbent.clear();
+            cluster.runFor(10_000);
+            assertThat(cluster.inOffice()).containsExactly(NEXT);
+            assertThat(cluster.vouchedFor()).isEqualTo(cluster.names);
+        }
+    }
+
     /** The last third of its connections stall, and come back one after another. A call that waits too long is lost. */
     private static void overload(ControlledCluster cluster, long longestMillis) {
         long start = cluster.nowMillis();

@@ -24,14 +24,14 @@ final class StandingTest implements Clock {
 
     private void join() {
         Layout.Member self = new Layout.Member("self", "", "", "here:1", true, false);
-        standing.onProbe(false);
+        standing.onProbe(false, true);
         view.accept(new Layout(1, 5, "other", new TreeMap<>(Map.of("self", self)), new TreeMap<>()));
-        standing.onProbe(true);
+        standing.onProbe(true, true);
     }
 
     private void readRoll(long version, boolean alive, long incarnation) {
         standing.onRoll(
-                new Roll(1, version, List.of(new Roll.Entry("self", "here:1", alive, incarnation)), 0, Orders.NONE),
+                new Roll(1, version, List.of(new Roll.Entry("self", "here:1", alive, incarnation)), 0, 0, Orders.NONE),
                 Moment.now(this));
     }
 
@@ -41,11 +41,11 @@ final class StandingTest implements Clock {
         join();
         assertThat(standing.isLiveMember()).isTrue();
         now += 20_000;
-        standing.onProbe(true);
+        standing.onProbe(true, true);
         assertThat(standing.state()).isEqualTo(State.UNSURE);
         assertThat(standing.holdsItsName()).isFalse();
         int before = returns;
-        standing.onProbe(true);
+        standing.onProbe(true, true);
         assertThat(standing.isLiveMember()).isTrue();
         assertThat(returns).as("it reads the catalog again").isGreaterThan(before);
     }
@@ -64,6 +64,44 @@ final class StandingTest implements Clock {
         assertThat(standing.holdsItsName()).isTrue();
         readRoll(7, true, 8);
         assertThat(standing.state()).isEqualTo(State.REPLACED);
+        assertThat(standing.holdsItsName()).isFalse();
+    }
+
+    @Test
+    void aControllerThatMayHaveARivalDoesNotVouchForTheCatalog() {
+        join();
+        for (int probes = 0; probes < 10; probes++) {
+            now += 200;
+            standing.onProbe(true, false);
+        }
+        assertThat(standing.state()).isEqualTo(State.MEMBER);
+        assertThat(standing.isLiveMember()).isFalse();
+
+        int before = returns;
+        standing.onProbe(true, true);
+        assertThat(standing.isLiveMember()).isTrue();
+        assertThat(returns).as("it reads the catalog again").isGreaterThan(before);
+    }
+
+    @Test
+    void aNodeThatIsNotProbedKnowsTheMembersOnlyByAFreshRollOfItsOwnLayout() {
+        join();
+        assertThat(standing.knowsMembers()).isTrue();
+        now += 2_000;
+        assertThat(standing.knowsMembers()).isFalse();
+        readRoll(5, true, 7);
+        assertThat(standing.knowsMembers()).isTrue();
+        now += 2_000;
+        assertThat(standing.knowsMembers()).isFalse();
+        readRoll(6, true, 7);
+        assertThat(standing.knowsMembers()).isFalse();
+    }
+
+    @Test
+    void aNodeThatTheRollHasDroppedHoldsNoName() {
+        join();
+        now += 2_000;
+        standing.onRoll(new Roll(1, 6, List.of(), 0, 0, Orders.NONE), Moment.now(this));
         assertThat(standing.holdsItsName()).isFalse();
     }
 

@@ -41,6 +41,8 @@ public final class Follower {
     /** Stands for the writer of copies whose owner is not known yet. */
     private static final String UNKNOWN = "";
 
+    private static final long TWIN_POLL_MILLIS = 200;
+
     private final NodeContext node;
     private final Consumer<String> onSealed;
     private final SliceFetcher sliceFetcher;
@@ -67,6 +69,11 @@ public final class Follower {
             return Messages.EMPTY;
         });
         handle(Messages.AWAIT_VISIBLE, request -> {
+            if (node.cluster().mayHaveTwin()) {
+                // The writer takes this answer for that of every process with the name. It asks again at once.
+                node.fibers().sleep(TWIN_POLL_MILLIS);
+                return new Encoder().flag(false).toBytes();
+            }
             Decoder in = new Decoder(request);
             Copy copy = copies.get(ShardId.readFrom(in));
             // A copy that opens later starts from a later read of the head.

@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A primary's term ends while its node hears no controller. */
-final class UnledWriterTest {
+/** What replication does by its node's standing: with no controller, or with a name that another process may still use. */
+final class NodeStandingTest {
     private static final ShardId KEPT = new ShardId("kept", 0);
     private static final ShardId TAKEN = new ShardId("taken", 0);
 
@@ -62,6 +62,15 @@ final class UnledWriterTest {
             assertThat(promises.history(KEPT).latest().operations.cardinality()).isEqualTo(failures);
             write(KEPT, first);
         }
+    }
+
+    @Test
+    void aRefreshWaitsWhileACopyMayHaveATwin() {
+        first.view().setMayHaveTwin(true);
+        CompletableFuture<Void> visible = first.run().primaries.get(KEPT).link().awaitVisible(0, true);
+        assertThat(world.runUntil(visible::isDone, 5_000)).isFalse();
+        first.view().setMayHaveTwin(false);
+        assertThat(world.runUntil(visible::isDone, 1_000)).isTrue();
     }
 
     private void write(ShardId shard, SimNode node) {
