@@ -8,6 +8,6 @@
 
 **Fix.** The process now exits. That takes 6 s and needs the coordinator, so it is not the whole fix. A node that no controller calls reads the roll in the bucket, which names the process behind each name. Its copies serve plain searches only while it has heard, within the 4 s for which the coordinator keeps a name, that the name is still its own.
 
-**Cost.** A woken node's copies refuse until it has been probed twice or has read the roll. A twin that never paused, and reaches only the store, can still miss a refresh for the second between its reads of the roll.
+**Cost.** A woken node's copies refuse until it has been probed twice or has read the roll. A twin that never paused needed [one more step](twin-missed-a-refresh.md).
 
 **Test.** `StandingTest` and `MembershipTest.aRestartedNodeDisplacesItsOldSessionButALiveOneIsRefused`.

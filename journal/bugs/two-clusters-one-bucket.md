@@ -8,6 +8,6 @@
 
 **Fix.** The controller keeps the roll of its nodes in the bucket, and checks it every 5 s. A node that is elected without ever having heard of a controller marks the roll. If the mark is undone, and its own coordinator lists none of those nodes, it exits. A heartbeat object was rejected, since an idle cluster would write all day. Storing the coordinator's address was too, since two machines can both call theirs `localhost`.
 
-**Cost.** One read every 5 s for the cluster, and a write when its members change. A start on a used bucket with new names, addresses or disks waits 8 s. It cannot see a cluster that has no controller at that moment, nor one that starts at the same instant.
+**Cost.** One read every 5 s for the cluster, and a write when its members change. A start on a used bucket with new names, addresses or disks waits 8 s. Clusters that this misses have [their own entry](second-cluster-unnoticed.md).
 
 **Test.** `RollCallTest`.

@@ -39,7 +39,8 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                                 .string(entry.address())
                                 .flag(entry.alive())
                                 .fixedLong(entry.incarnation()))
-                .fixedLong(challenge).fixedLong(beat)));
+                .fixedLong(challenge)
+                .fixedLong(beat)));
     }
 
     public static Roll decode(byte[] bytes) {
@@ -48,6 +49,8 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                 in.number(),
                 in.number(),
                 in.list(_ -> new Entry(in.string(), in.string(), in.flag(), in.fixedLong())),
-                in.fixedLong(), in.fixedLong(), Orders.readFrom(in));
+                in.fixedLong(),
+                in.fixedLong(),
+                Orders.readFrom(in));
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.control;
 
-import java.util.stream.Collectors;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.Election;
 import io.sluice.cluster.Layout;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,7 +166,9 @@ final class Controller implements Prober.Listener {
     /** Null unless it is in office. */
     @Nullable
     Attendance attendance() {
-        return planner != null && isInOffice() ? new Attendance(planner.layout(), Map.copyOf(incarnations), unrivalledLately, election.leads()) : null;
+        return planner != null && isInOffice()
+                ? new Attendance(planner.layout(), Map.copyOf(incarnations), unrivalledLately, election.leads())
+                : null;
     }
 
     /** Whether it has read the catalog in this term, without which it places no shard. */
@@ -250,9 +252,13 @@ final class Controller implements Prober.Listener {
     }
 
     private boolean facesIncumbent() {
-        return agent.host().knowsOfIncumbent(epoch(), () -> prober.reports().stream()
-                .map(Report::registration)
-                .collect(Collectors.toMap(Registration::name, Registration::incarnation, (first, _) -> first)));
+        return agent.host()
+                .knowsOfIncumbent(
+                        epoch(),
+                        () -> prober.reports().stream()
+                                .map(Report::registration)
+                                .collect(Collectors.toMap(
+                                        Registration::name, Registration::incarnation, (first, _) -> first)));
     }
 
     private void takeOffice(Layout inherited) {

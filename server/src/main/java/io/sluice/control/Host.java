@@ -1,10 +1,10 @@
 package io.sluice.control;
 
-import java.util.function.Supplier;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** What the rest of a node has to do with its membership. No call may block. */
 public interface Host {

@@ -15,17 +15,24 @@ import java.util.List;
  * @param requestShare the store requests a second that the node may use, or 0 until that is decided
  * @param deltas encoded {@link io.sluice.cluster.LayoutDelta}s, oldest first, so that each is encoded once for all nodes
  */
-record Probe(long epoch, boolean inOffice, boolean unrivalled, long knownReport, double requestShare, List<byte[]> deltas) {
+record Probe(
+        long epoch, boolean inOffice, boolean unrivalled, long knownReport, double requestShare, List<byte[]> deltas) {
     static Probe fromBytes(byte[] bytes) {
         Decoder in = new Decoder(bytes);
         return new Probe(
-                in.number(), in.flag(), in.flag(), in.number(), Double.longBitsToDouble(in.fixedLong()), in.list(Decoder::bytes));
+                in.number(),
+                in.flag(),
+                in.flag(),
+                in.number(),
+                Double.longBitsToDouble(in.fixedLong()),
+                in.list(Decoder::bytes));
     }
 
     byte[] toBytes() {
         return new Encoder()
                 .number(epoch)
-                .flag(inOffice).flag(unrivalled)
+                .flag(inOffice)
+                .flag(unrivalled)
                 .number(knownReport)
                 .fixedLong(Double.doubleToLongBits(requestShare))
                 .list(deltas, (delta, out) -> out.bytes(delta))

@@ -183,7 +183,8 @@ final class Prober {
                         Actions.PROBE,
                         new Probe(
                                         listener.epoch(),
-                                        listener.isInOffice(), listener.isUnrivalled(),
+                                        listener.isInOffice(),
+                                        listener.isUnrivalled(),
                                         known == null ? 0 : known.number(),
                                         listener.requestShare(peer.name),
                                         deltas)

@@ -1,6 +1,5 @@
 package io.sluice.node;
 
-import java.util.function.Supplier;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
@@ -8,6 +7,7 @@ import io.sluice.control.Host;
 import io.sluice.format.Roll;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,8 +1,8 @@
 package io.sluice.node;
 
-import java.util.concurrent.Future;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /** The layout together with this node's {@link Standing} in it, for replication. */

@@ -34,6 +34,9 @@ final class RollCall {
     /** Its nodes have registered again by then, if this node's coordinator is theirs and has just restarted. */
     private static final long REGISTER_MILLIS = 15_000;
 
+    /** Once or twice, a late write of a cluster that has died may undo a challenge. */
+    private static final int ANSWERS_NEEDED = 3;
+
     private final Fibers fibers;
     private final Bucket bucket;
     private final Incumbent incumbent;
@@ -82,15 +85,18 @@ final class RollCall {
                 if (stored != null
                         && stored.epoch() == due.epoch()
                         && stored.entries().equals(due.entries())
-                        && stored.orders().equals(due.orders()) && (stored.beat() != 0) == beats) {
+                        && stored.orders().equals(due.orders())
+                        && (stored.beat() != 0) == beats) {
                     storedLayout = Stamp.of(attendance.layout());
                     boolean calm = attendance.unrivalled() && !beats && checkedEpoch == due.epoch();
-if (fibers.millis() - checkedAt < (calm ? CHECK_MILLIS : READ_MILLIS)) continue;
+                    if (fibers.millis() - checkedAt < (calm ? CHECK_MILLIS : READ_MILLIS)) continue;
                     checkedAt = fibers.millis();
                     checkedEpoch = due.epoch();
                     Stored<Roll> found = read();
                     if (found == null || beats || !found.value().equals(stored)) stored = null;
-                    if (found != null && found.value().beat() == 0 && Incumbent.isForeign(found.value(), due.epoch(), attendance.incarnations()))
+                    if (found != null
+                            && found.value().beat() == 0
+                            && Incumbent.isForeign(found.value(), due.epoch(), attendance.incarnations()))
                         contestedEpoch = due.epoch();
                 } else {
                     stored = null;
@@ -111,7 +117,8 @@ if (fibers.millis() - checkedAt < (calm ? CHECK_MILLIS : READ_MILLIS)) continue;
     void consult(Standing standing) {
         while (true) {
             fibers.sleep(LOOK_MILLIS);
-            if (standing.isProbed() || (standing.state() == Standing.State.JOINING && !incumbent.mayBeAtWork())) continue;
+            if (standing.isProbed() || (standing.state() == Standing.State.JOINING && !incumbent.mayBeAtWork()))
+                continue;
             Moment sentAt = Moment.now(fibers);
             try {
                 Stored<Roll> found = read();
@@ -153,7 +160,9 @@ if (fibers.millis() - checkedAt < (calm ? CHECK_MILLIS : READ_MILLIS)) continue;
      */
     List<Roll.Entry> rivals(Registration self, boolean usedDisk, Supplier<Map<String, Registration>> registered) {
         long challenge = fibers.random().nextLong() | 1;
+        long startedAt = fibers.millis();
         long challengedAt = -1;
+        int answers = 0;
         while (true) {
             try {
                 Stored<Roll> found = read();
@@ -163,13 +172,16 @@ if (fibers.millis() - checkedAt < (calm ? CHECK_MILLIS : READ_MILLIS)) continue;
                 Roll.Entry own = roll.entry(self.name());
                 if ((usedDisk && own != null && own.address().equals(self.transportAddress()))
                         || sharesNode(roll, registered.get())) return List.of();
+                if (challengedAt >= 0 && roll.challenge() == 0) {
+                    answers++;
+                    challengedAt = -1;
+                }
+                if (answers >= ANSWERS_NEEDED && fibers.millis() - startedAt >= REGISTER_MILLIS) return roll.entries();
                 if (challengedAt < 0) {
                     if (requests().write(Roll.KEY, roll.challenged(challenge).encode(), found.unchanged())
                             instanceof Requests.Outcome.Won) challengedAt = fibers.millis();
-                } else if (roll.challenge() != 0) {
-                    if (fibers.millis() - challengedAt >= CHALLENGE_MILLIS) return List.of();
-                } else if (fibers.millis() - challengedAt >= REGISTER_MILLIS) {
-                    return roll.entries();
+                } else if (fibers.millis() - challengedAt >= CHALLENGE_MILLIS) {
+                    return List.of();
                 }
             } catch (CancellationException | BlobException _) {
                 // It waits for a store that is down, as a start does.

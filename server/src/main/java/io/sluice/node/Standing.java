@@ -132,7 +132,9 @@ final class Standing implements SharedCatalog.Footing {
         Roll roll = last == null ? null : last.roll();
         if (roll == null) return null;
         Stamp own = Stamp.of(cluster.layout());
-        return new Stamp(roll.epoch(), roll.version()).isAfter(own) || (roll.beat() != 0 && roll.epoch() != own.epoch()) ? roll : null;
+        return new Stamp(roll.epoch(), roll.version()).isAfter(own) || (roll.beat() != 0 && roll.epoch() != own.epoch())
+                ? roll
+                : null;
     }
 
     /** Refreshes wait for copies by their node's name, so a process that may have lost it may miss them. */

@@ -1,7 +1,5 @@
 package io.sluice.control;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Election;
 import io.sluice.cluster.Layout;
@@ -22,10 +20,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 

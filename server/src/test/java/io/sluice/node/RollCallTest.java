@@ -1,11 +1,10 @@
 package io.sluice.node;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
-import io.sluice.cluster.FakeView;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
+import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.control.Attendance;
@@ -18,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,10 @@ final class RollCallTest {
     void runACluster() {
         Layout.Member old = new Layout.Member("old", "", "", "old:1", true, false);
         Attendance attendance = new Attendance(
-                new Layout(1, 1, "old", new TreeMap<>(Map.of("old", old)), new TreeMap<>()), Map.of("old", 1L), true, true);
+                new Layout(1, 1, "old", new TreeMap<>(Map.of("old", old)), new TreeMap<>()),
+                Map.of("old", 1L),
+                true,
+                true);
         RollCall roll = open();
         roll.fibers().start(() -> roll.keep(() -> running ? attendance : null));
         world.runFor(1_000);
@@ -94,10 +98,25 @@ final class RollCallTest {
     }
 
     @Test
+    void aLateWriteOfADeadClusterIsNoRival() {
+        running = false;
+        BlobStore.Blob late = objects.objects().get(Roll.KEY);
+        RollCall roll = open();
+        CompletableFuture<List<Roll.Entry>> found = roll.fibers().supply(() -> roll.rivals(NEW, false, Map::of));
+        world.runFor(3_000);
+        objects.objects().put(Roll.KEY, late);
+
+        assertThat(world.runUntil(found::isDone, 20_000)).isTrue();
+        assertThat(found.join()).isEmpty();
+    }
+
+    @Test
     void aClusterWithNoControllerIsFoundToo() {
         running = false;
         consult(OLD, alone(OLD, 1, true).layout());
-        assertThat(rivals(NEW, false, Map.of("new", NEW), 20_000)).map(Roll.Entry::name).containsExactly("old");
+        assertThat(rivals(NEW, false, Map.of("new", NEW), 20_000))
+                .map(Roll.Entry::name)
+                .containsExactly("old");
     }
 
     @Test
@@ -110,7 +129,9 @@ final class RollCallTest {
             world.runFor(3_000);
             assertThat(incumbent.isAtWorkBeside(2, () -> Map.of("new", 2L))).isTrue();
         }
-        assertThat(incumbent.isAtWorkBeside(2, () -> Map.of("old", 1L))).as("one that hears its nodes takes over").isFalse();
+        assertThat(incumbent.isAtWorkBeside(2, () -> Map.of("old", 1L)))
+                .as("one that hears its nodes takes over")
+                .isFalse();
 
         alive.set(false);
         world.runFor(7_000);
