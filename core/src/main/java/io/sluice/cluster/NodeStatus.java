@@ -86,6 +86,7 @@ public record NodeStatus(
      * @param term the highest owner term that it has seen, which is its own while it is active
      * @param backlog whether a successor might have much to wait for, even one that seems to keep up
      * @param refusesWrites whether its writes get a lasting 429, because it or its writer cannot publish
+     * @param agesMillis how long ago it published its last few checkpoints, the newest first
      */
     public record PrimaryStatus(
             ShardId shard,
@@ -94,10 +95,16 @@ public record NodeStatus(
             CheckpointId published,
             int mergesInFlight,
             boolean backlog,
-            boolean refusesWrites) {
+            boolean refusesWrites, List<Long> agesMillis) {
         /** One that has no backlog and refuses nothing. */
         public PrimaryStatus(ShardId shard, PrimaryState state, long term, CheckpointId published, int mergesInFlight) {
-            this(shard, state, term, published, mergesInFlight, false, false);
+            this(shard, state, term, published, mergesInFlight, false, false, List.of());
+        }
+
+        /** For at least how long a copy with that checkpoint has lacked a later one. */
+        public long millisSinceReplacing(CheckpointId checkpoint) {
+            long later = Math.min(published.number() - checkpoint.number(), agesMillis.size());
+            return later <= 0 ? 0 : agesMillis.get((int) later - 1);
         }
     }
 

@@ -42,7 +42,7 @@ public final class StatusDelta {
                                 termOnly(it.published()),
                                 Math.min(1, it.mergesInFlight()),
                                 it.backlog(),
-                                false))
+                                false, List.of()))
                         .toList(),
                 status.load(),
                 List.of());
@@ -182,6 +182,7 @@ public final class StatusDelta {
         out.number(primary.state().ordinal()).number(primary.term());
         primary.published().writeTo(out);
         out.number(primary.mergesInFlight()).flag(primary.backlog()).flag(primary.refusesWrites());
+        out.list(primary.agesMillis(), (age, _) -> out.number(age));
     }
 
     private static PrimaryStatus readPrimary(Decoder in) {
@@ -192,6 +193,6 @@ public final class StatusDelta {
                 CheckpointId.readFrom(in),
                 in.count(),
                 in.flag(),
-                in.flag());
+                in.flag(), in.list(Decoder::number));
     }
 }

@@ -40,6 +40,7 @@ public final class Tenure {
     private final Signal wake;
     private final Rounds rounds;
     private final UnpublishedRecords unpublished;
+    private final PublishTimes publishTimes = new PublishTimes();
     private final Departure departure = new Departure();
 
     /** The shortest refresh interval under which a write was taken since the last capture. It holds even if the setting is raised. */
@@ -103,7 +104,7 @@ public final class Tenure {
                         || !checkpoints.merges().pending().isEmpty(),
                 publishingRefusal() != null
                         || (writer.log().lastingRefusal() != null
-                                && writer.log().refusal(isBusy()) != null));
+                                && writer.log().refusal(isBusy()) != null), publishTimes.agesMillis(node.now()));
     }
 
     /** Runs the whole tenure. It returns after a release, and throws {@link CancellationException} when deposed. */
@@ -260,6 +261,7 @@ public final class Tenure {
         if (!entry.checkpoint().id().isAfter(status().published())) return;
         if (checkpoints.stagedBytes() > node.packBytes()) departure.onLargeCheckpoint(node.now());
         checkpoints.onPublished(writer.id());
+        publishTimes.onPublished(node.now());
         unpublished.onCapturePublished();
         visibility.onPublished(entry.checkpoint().id());
     }

@@ -145,7 +145,10 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int
 
     /** A copy that refuses though it has the newest checkpoint known, as in a store outage, may be stale since its last proof. */
     public long lagMillis(CopyStatus status) {
-        if (checkpointsBehind(status) > 0) return status.worstLagMillis();
+        if (checkpointsBehind(status) > 0) {
+            // The copy counts only from when it heard of the checkpoint, if it has.
+            return Math.max(status.worstLagMillis(), writer == null ? 0 : writer.millisSinceReplacing(status.applied()));
+        }
         return status.serving() ? 0 : Math.max(0, status.proofAgeMillis());
     }
 
