@@ -20,6 +20,11 @@ public final class VertxInternals {
         return ((VertxInternal) vertx).nettyEventLoopGroup();
     }
 
+    /** The thread that opens servers' ports and accepts their connections. */
+    public static EventLoopGroup acceptor(Vertx vertx) {
+        return ((VertxInternal) vertx).acceptorEventLoopGroup();
+    }
+
     /** The kind of socket that those event loops take. */
     public static Transport sockets(Vertx vertx) {
         return ((VertxInternal) vertx).transport();

@@ -26,8 +26,11 @@ final class Ports {
         };
     }
 
+    /** It does not listen, or the clients of a node that is about to start again would be let in and then cut off. */
     static boolean isFree(int port) {
-        try (ServerSocket _ = listen(port)) {
+        try (Socket socket = new Socket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
             return true;
         } catch (IOException inUse) {
             return false;

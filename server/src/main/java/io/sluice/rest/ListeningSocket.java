@@ -1,5 +1,8 @@
 package io.sluice.rest;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import io.vertx.core.Vertx;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -21,6 +24,17 @@ final class ListeningSocket {
     private static final long LONGEST_WAIT_MILLIS = 2_000;
 
     private volatile @Nullable Channel socket;
+
+    /** Vert.x opens the port before it has anybody to pass connections to, and cuts those off. So its acceptor is held meanwhile. */
+    static <T> T open(Vertx vertx, Supplier<T> listen) {
+        CompletableFuture<Void> prepared = new CompletableFuture<>();
+        VertxInternals.acceptor(vertx).execute(prepared::join);
+        try {
+            return listen.get();
+        } finally {
+            prepared.complete(null);
+        }
+    }
 
     void learnFrom(HttpConnection connection) {
         socket = VertxInternals.handlerOf(connection).channel().parent();

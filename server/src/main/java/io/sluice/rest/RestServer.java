@@ -196,7 +196,7 @@ public final class RestServer implements AutoCloseable {
 
     private Future<?> listen(Context context, HttpServerOptions options, SocketAddress address) {
         LoopBacklog backlog = new LoopBacklog(task -> context.runOnContext(_ -> task.run()), System::nanoTime);
-        return context.owner()
+        HttpServer server = context.owner()
                 .createHttpServer(options)
                 .connectionHandler(connection -> {
                     connections.onOpened(context.owner(), connection);
@@ -205,9 +205,9 @@ public final class RestServer implements AutoCloseable {
                     Lingering.addTo(connection, linger);
                 })
                 .requestHandler(request -> handle(context, backlog, request))
-                .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure))
-                .listen(address)
-                .onSuccess(server -> listeners.add(new Listener(server, context)));
+                .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure));
+        return ListeningSocket.open(context.owner(), () -> server.listen(address))
+                .onSuccess(_ -> listeners.add(new Listener(server, context)));
     }
 
     private void handle(Context context, LoopBacklog backlog, HttpServerRequest request) {

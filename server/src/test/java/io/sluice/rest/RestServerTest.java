@@ -4,6 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.http.VertxInternals;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -14,7 +15,6 @@ import io.sluice.metrics.Metrics;
 import io.sluice.security.Role;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
-import io.vertx.core.internal.VertxInternal;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -159,7 +159,7 @@ class RestServerTest {
         }
         CompletableFuture<Void> held = new CompletableFuture<>();
         CompletableFuture<Void> acceptsAgain = new CompletableFuture<>();
-        ((VertxInternal) own).acceptorEventLoopGroup().execute(() -> {
+        VertxInternals.acceptor(own).execute(() -> {
             held.complete(null);
             acceptsAgain.join();
         });
