@@ -6,6 +6,9 @@ import static io.sluice.write.Operations.index;
 import static io.sluice.write.Operations.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.shard.Snapshot;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
@@ -106,6 +109,29 @@ final class ParallelLoadTest {
             assertThat(rig.write(index("a", values), index("b", values), index("c", values), index("d", "{}")))
                     .containsExactly("CREATED v1 s0 t1", "CREATED v1 s1 t1", "failed 429", "failed 429");
             assertThat(rig.write(index("c", values))).containsExactly("CREATED v1 s2 t1");
+        }
+    }
+
+    @Test
+    void aWriteDoesNotWaitWhileWhatALoadHasPiledUpIsFlushed() throws Exception {
+        try (ShardRig rig = new ShardRig(folder, MAPPING, 1 << 30)) {
+            startLoad(rig);
+            rig.write(IntStream.range(0, 2_000)
+                    .mapToObj(i -> index("id" + i, "{'price':1}"))
+                    .toArray(Operation[]::new));
+            rig.pass(3_000);
+            FutureTask<Snapshot> publishing = new FutureTask<>(rig::publish);
+            // A flush needs the writer's monitor, so this one lasts for as long as the test likes.
+            synchronized (rig.primary.requests().writer()) {
+                Thread flusher = Thread.ofPlatform().start(publishing);
+                eventually(() -> assertThat(Thread.getAllStackTraces().values().stream().flatMap(Arrays::stream))
+                        .anyMatch(frame -> frame.getMethodName().equals("flushBuffers")));
+                assertThat(CompletableFuture.supplyAsync(() -> rig.write(index("late", "{'price':2}"))))
+                        .succeedsWithin(Duration.ofSeconds(20));
+                assertThat(flusher.isAlive()).isTrue();
+            }
+            assertThat(publishing.get().maxSeqNo()).isEqualTo(rig.primary.maxSeqNo());
+            assertThat(content(rig)).hasSize(2_001);
         }
     }
 
