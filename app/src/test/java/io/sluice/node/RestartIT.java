@@ -35,8 +35,9 @@ final class RestartIT {
                     LockSupport.parkNanos(500_000);
                 }
             };
-            List<Thread> clients =
-                    Stream.generate(() -> Thread.ofPlatform().start(client)).limit(4).toList();
+            List<Thread> clients = Stream.generate(() -> Thread.ofPlatform().start(client))
+                    .limit(4)
+                    .toList();
             try {
                 cluster.start("node-1");
             } finally {
@@ -49,7 +50,8 @@ final class RestartIT {
 
     private static String ask(URI node) {
         try (Socket socket = new Socket(node.getHost(), node.getPort())) {
-            socket.getOutputStream().write("GET /_ready HTTP/1.1\r\nHost: here\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            socket.getOutputStream()
+                    .write("GET /_ready HTTP/1.1\r\nHost: here\r\n\r\n".getBytes(StandardCharsets.UTF_8));
             return new String(socket.getInputStream().readNBytes(8), StandardCharsets.UTF_8);
         } catch (ConnectException _) {
             return "refused";

@@ -95,7 +95,8 @@ public record NodeStatus(
             CheckpointId published,
             int mergesInFlight,
             boolean backlog,
-            boolean refusesWrites, List<Long> agesMillis) {
+            boolean refusesWrites,
+            List<Long> agesMillis) {
         /** One that has no backlog and refuses nothing. */
         public PrimaryStatus(ShardId shard, PrimaryState state, long term, CheckpointId published, int mergesInFlight) {
             this(shard, state, term, published, mergesInFlight, false, false, List.of());

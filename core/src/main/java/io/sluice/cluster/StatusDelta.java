@@ -42,7 +42,8 @@ public final class StatusDelta {
                                 termOnly(it.published()),
                                 Math.min(1, it.mergesInFlight()),
                                 it.backlog(),
-                                false, List.of()))
+                                false,
+                                List.of()))
                         .toList(),
                 status.load(),
                 List.of());
@@ -193,6 +194,7 @@ public final class StatusDelta {
                 CheckpointId.readFrom(in),
                 in.count(),
                 in.flag(),
-                in.flag(), in.list(Decoder::number));
+                in.flag(),
+                in.list(Decoder::number));
     }
 }

@@ -1,16 +1,16 @@
 package io.sluice.rest;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import io.vertx.core.Vertx;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.sluice.http.Sockets;
 import io.sluice.http.VertxInternals;
+import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpConnection;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

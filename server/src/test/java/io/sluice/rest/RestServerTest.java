@@ -4,10 +4,10 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.http.VertxInternals;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
+import io.sluice.http.VertxInternals;
 import io.sluice.http.Vertxes;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryBudget;

@@ -104,7 +104,8 @@ public final class Tenure {
                         || !checkpoints.merges().pending().isEmpty(),
                 publishingRefusal() != null
                         || (writer.log().lastingRefusal() != null
-                                && writer.log().refusal(isBusy()) != null), publishTimes.agesMillis(node.now()));
+                                && writer.log().refusal(isBusy()) != null),
+                publishTimes.agesMillis(node.now()));
     }
 
     /** Runs the whole tenure. It returns after a release, and throws {@link CancellationException} when deposed. */

@@ -143,7 +143,8 @@ public final class FakeReplication {
                 new CheckpointId(owner.term(), 1),
                 merging.test(shard) ? 1 : 0,
                 backlog,
-                false, List.of());
+                false,
+                List.of());
     }
 
     private void release(ShardId shard) {

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class PrimaryShard implements Primary {
     private static final long SEAL_CHECK_MILLIS = 2_000;
 
+    /** After that long without a capture, a load may have left more than writes should wait for. */
+    private static final long PILED_UP_MILLIS = 2_000;
+
     private final long term;
     private final LuceneStorage storage;
     private final ShardWriter writer;
@@ -57,6 +60,7 @@ final class PrimaryShard implements Primary {
     private volatile State state = State.PROMOTED;
     private volatile boolean dirty = true;
     private volatile long maxSeqNo;
+    private volatile long capturedAtMillis;
     /** Part of a batch is in the index and not in the log. */
     private boolean torn;
 
@@ -299,6 +303,8 @@ final class PrimaryShard implements Primary {
 
     /** Writes wait only until the capture's content is settled, and go on while it is flushed. */
     private Capture captureHere() throws IOException {
+        if (now() - capturedAtMillis > PILED_UP_MILLIS) documents.flushBuffers();
+        capturedAtMillis = now();
         lock.lock();
         try {
             if (torn) throw new IOException("the index holds part of a batch that is not in the log");

@@ -185,7 +185,8 @@ final class ShardDocuments {
         return capture;
     }
 
-    private void flushBuffers() throws IOException {
+    /** Writes out what several threads have indexed, which a capture would do before its cut. Writes may go on meanwhile. */
+    void flushBuffers() throws IOException {
         writer.setLoading(pace.isLoading(writer.docsInShard()));
         int count = buffers.getAndSet(0);
         if (count > 1) writer.flushBuffers(flushOne -> helpers.forEach(count, count, _ -> flushOne.run()));

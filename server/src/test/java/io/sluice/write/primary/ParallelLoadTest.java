@@ -6,17 +6,16 @@ import static io.sluice.write.Operations.index;
 import static io.sluice.write.Operations.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.shard.Snapshot;
-import java.time.Duration;
-import java.util.concurrent.FutureTask;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
+import io.sluice.shard.Snapshot;
 import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,6 +26,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -124,7 +124,8 @@ final class ParallelLoadTest {
             // A flush needs the writer's monitor, so this one lasts for as long as the test likes.
             synchronized (rig.primary.requests().writer()) {
                 Thread flusher = Thread.ofPlatform().start(publishing);
-                eventually(() -> assertThat(Thread.getAllStackTraces().values().stream().flatMap(Arrays::stream))
+                eventually(() -> assertThat(
+                                Thread.getAllStackTraces().values().stream().flatMap(Arrays::stream))
                         .anyMatch(frame -> frame.getMethodName().equals("flushBuffers")));
                 assertThat(CompletableFuture.supplyAsync(() -> rig.write(index("late", "{'price':2}"))))
                         .succeedsWithin(Duration.ofSeconds(20));

@@ -147,7 +147,8 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int
     public long lagMillis(CopyStatus status) {
         if (checkpointsBehind(status) > 0) {
             // The copy counts only from when it heard of the checkpoint, if it has.
-            return Math.max(status.worstLagMillis(), writer == null ? 0 : writer.millisSinceReplacing(status.applied()));
+            return Math.max(
+                    status.worstLagMillis(), writer == null ? 0 : writer.millisSinceReplacing(status.applied()));
         }
         return status.serving() ? 0 : Math.max(0, status.proofAgeMillis());
     }

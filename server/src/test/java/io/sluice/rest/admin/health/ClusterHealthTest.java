@@ -58,7 +58,9 @@ class ClusterHealthTest {
 
     @Test
     void aPrimaryThatRefusesWritesIsRed() {
-        nodes.put("a", primary(new PrimaryStatus(SHARD, PrimaryState.ACTIVE, 1, APPLIED, 0, false, true, List.of()), true));
+        nodes.put(
+                "a",
+                primary(new PrimaryStatus(SHARD, PrimaryState.ACTIVE, 1, APPLIED, 0, false, true, List.of()), true));
         assertThat(health(false, "b").status()).isEqualTo(Status.RED);
     }
 
@@ -78,7 +80,11 @@ class ClusterHealthTest {
     @Test
     void lagCountsFromThePublicationThoughTheReplicaHasNotHeardOfIt() {
         List<Long> ages = List.of(400L, 1_400L, 2_400L);
-        nodes.put("a", primary(new PrimaryStatus(SHARD, PrimaryState.ACTIVE, 1, new CheckpointId(1, 7), 0, false, false, ages), true));
+        nodes.put(
+                "a",
+                primary(
+                        new PrimaryStatus(SHARD, PrimaryState.ACTIVE, 1, new CheckpointId(1, 7), 0, false, false, ages),
+                        true));
         ShardHealth shard = health(false, "b").shards().findFirst().orElseThrow();
         assertThat(shard.lagMillis(nodes.get("b").copies().getFirst())).isEqualTo(1_400);
     }
