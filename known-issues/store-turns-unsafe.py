@@ -1,4 +1,4 @@
-"""Until a node's next test of the store, a store that has begun to ignore conditions can lose what was acknowledged.
+"""A write that is on its way when the store begins to ignore conditions can replace what was acknowledged.
 
 Two nodes create an index each. The first one's catalog lands last, and replaces the second's.
 """
@@ -13,12 +13,12 @@ with Cluster("--nodes", 2, *QUICK) as c:
         "keyPattern": "^catalog$",
         "hold": True,
     }
-    unsafe = {} if CONTROL else {"quirks": ["ignoredConditions"]}
-    c.faults({**unsafe, "rules": [held]})
+    c.faults({"rules": [held]})
     late = c.in_background("PUT", "/late?wait_for_active_shards=0", node="node-1")
     c.ok("PUT", "/items/_doc/1", {}, node="node-2")
-    c.faults(unsafe)
+    c.faults({} if CONTROL else {"quirks": ["ignoredConditions"]})
     late.result()
+    c.faults({})
     c.down()
     c.up()
     status, _ = c.call("GET", "/items/_doc/1")

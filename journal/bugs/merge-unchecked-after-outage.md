@@ -6,8 +6,8 @@
 
 **Cause.** A merge waited only for replicas that served at some time after it ended, and went ahead if there were none.
 
-**Fix.** If none has served, it waits for every replica that is listed, which covers an outage of the whole store too. A `_forcemerge` whose replicas all fail to load answers 503 with the cause. A merge still goes ahead if the shard has no live replica: there is nobody to wait for, and the store has checked the upload's checksum.
+**Fix.** If none has served, it waits for every replica that is listed, which covers an outage of the whole store too. A `_forcemerge` whose replicas all fail to load answers 503 with the cause. If none lives, the primary reads the object back, and stores it again if its checksum is wrong. Waiting for a replica instead would stop all merges of a cluster that has lost its other node. An index that asks for no replicas relies on the store's check of the upload.
 
-**Cost.** Large merges wait while a shard's only replicas are loading, stale or out of room.
+**Cost.** Large merges wait while a shard's only replicas are loading, stale or out of room. While it has none, each is downloaded once.
 
-**Test.** `StuckWorkTest.aMergeWaitsForAReplicaThatLostTheStoreBeforeItEnded`.
+**Test.** `StuckWorkTest.aMergeWaitsForAReplicaThatLostTheStoreBeforeItEnded` and `aMergeThatNoLiveReplicaCanCheckIsReadBack`.

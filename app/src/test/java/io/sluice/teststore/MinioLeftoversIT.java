@@ -7,6 +7,7 @@ import io.sluice.blob.s3.S3BlobStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 
@@ -21,8 +22,7 @@ final class MinioLeftoversIT {
         try (S3Client admin = MINIO.admin();
                 S3BlobStore store = new S3BlobStore(MINIO.settings())) {
             for (var status : List.of(BucketVersioningStatus.ENABLED, BucketVersioningStatus.SUSPENDED))
-                admin.putBucketVersioning(request ->
-                        request.bucket(bucket).versioningConfiguration(versioning -> versioning.status(status)));
+                setVersioning(admin, status);
             store.put("slot", BlobStore.Body.of(new byte[1]), BlobStore.Condition.ABSENT)
                     .join();
             store.delete(List.of("slot", "absent")).join();
@@ -30,6 +30,27 @@ final class MinioLeftoversIT {
             assertThat(left.deleteMarkers()).isEmpty();
             assertThat(left.versions()).isEmpty();
         }
+    }
+
+    @Test
+    void anObjectFromWhenVersioningWasOnStaysDeleted() {
+        String bucket = MINIO.settings().bucket();
+        try (S3Client admin = MINIO.admin();
+                S3BlobStore store = new S3BlobStore(MINIO.settings())) {
+            setVersioning(admin, BucketVersioningStatus.ENABLED);
+            String version = admin.putObject(request -> request.bucket(bucket).key("old"), RequestBody.fromString("1"))
+                    .versionId();
+            setVersioning(admin, BucketVersioningStatus.SUSPENDED);
+            store.delete(List.of("old")).join();
+            assertThat(store.list("old", null).join().entries()).isEmpty();
+            for (String id : List.of(version, "null"))
+                admin.deleteObject(request -> request.bucket(bucket).key("old").versionId(id));
+        }
+    }
+
+    private static void setVersioning(S3Client admin, BucketVersioningStatus status) {
+        admin.putBucketVersioning(request -> request.bucket(MINIO.settings().bucket())
+                .versioningConfiguration(versioning -> versioning.status(status)));
     }
 
     @Test

@@ -16,6 +16,7 @@ public final class Bucket {
     private final RequestBudget budget;
     private final StoreHealth health;
     private final AtomicLong jobs = new AtomicLong();
+    private volatile Runnable conditionTest = () -> {};
 
     public Bucket(Fibers fibers, Function<Priority, BlobStore> clients, long partBytes) {
         this.partBytes = partBytes;
@@ -43,6 +44,18 @@ public final class Bucket {
     /** For the upload or download of a merged segment. */
     public Priority mergePriority(long bytes) {
         return bytes > partBytes ? Priority.LARGE_MERGE : Priority.MERGE;
+    }
+
+    /**
+     * Comes before a conditional write that another node may contest. If the store has stopped keeping conditions, that write
+     * is then never sent. For fibers only.
+     */
+    public void testConditions() {
+        conditionTest.run();
+    }
+
+    public void testConditionsBy(Runnable test) {
+        conditionTest = test;
     }
 
     public RequestBudget budget() {

@@ -163,6 +163,7 @@ public final class BucketCatalog {
             if (changed.equals(old) && latest.value().format() == Formats.CURRENT)
                 return CatalogDelta.between(old, old);
             CatalogObject next = latest.value().next(definitions.upload(changed), id);
+            bucket.testConditions();
             latest = remember(
                     switch (requests.write(Keys.CATALOG, fibers.call(next::encode), latest.unchanged())) {
                         case Requests.Outcome.Won won -> new Stored<>(next, won.etag());
@@ -177,8 +178,9 @@ public final class BucketCatalog {
     private Stored<CatalogObject> read(Requests requests) {
         Moment sentAt = Moment.now(fibers);
         BlobStore.Blob blob = require(requests);
-        Stored<CatalogObject> stored =
-                blob.etag().equals(lastSeen.etag()) ? lastSeen : remember(load(fibers, requests, blob, current));
+        // A damaged definition is read again each time, since it may have been put back.
+        boolean known = blob.etag().equals(lastSeen.etag()) && current.damage().isEmpty();
+        Stored<CatalogObject> stored = known ? lastSeen : remember(load(fibers, requests, blob, current));
         if (sentAt.millis() > provenAt.millis()) provenAt = sentAt;
         return stored;
     }
@@ -192,7 +194,9 @@ public final class BucketCatalog {
     }
 
     private void accept(Catalog stored) {
-        if (stored.version() <= current.version()) return;
+        boolean mended = stored.version() == current.version()
+                && stored.damage().size() < current.damage().size();
+        if (stored.version() <= current.version() && !mended) return;
         current = stored;
         listeners.forEach(listener -> listener.accept(stored));
     }
@@ -211,18 +215,16 @@ public final class BucketCatalog {
     /** Decodes the object, or a later one, and reads those of its definitions that {@code known} lacks. */
     private static Stored<CatalogObject> load(Fibers fibers, Requests requests, BlobStore.Blob first, Catalog known) {
         BlobStore.Blob blob = first;
+        List<String> damageBefore = List.of();
         while (true) {
             byte[] bytes = blob.bytes();
             CatalogObject stored = fibers.call(() -> CatalogObject.decode(bytes));
-            try {
-                Catalog whole = new DefinitionObjects(fibers, requests).fill(stored.catalog(), known);
-                return new Stored<>(new CatalogObject(stored.format(), whole, stored.recentChanges()), blob.etag());
-            } catch (CorruptDataException e) {
-                // Cleanup may have taken a definition that was replaced meanwhile.
-                BlobStore.Blob later = require(requests);
-                if (later.etag().equals(blob.etag())) throw e;
-                blob = later;
-            }
+            Catalog filled = new DefinitionObjects(fibers, requests).fill(stored.catalog(), known);
+            if (damageBefore.containsAll(filled.damage()))
+                return new Stored<>(new CatalogObject(stored.format(), filled, stored.recentChanges()), blob.etag());
+            // Cleanup may have taken a definition that was replaced meanwhile.
+            damageBefore = filled.damage();
+            blob = require(requests);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -97,6 +98,14 @@ public final class Catalog {
             if (index.aliases().path(alias).path("is_write_index").asBoolean(indices.size() == 1)) return index;
         }
         return null;
+    }
+
+    /** Why some indices' definitions could not be read. */
+    public List<String> damage() {
+        return indices().values().stream()
+                .map(index -> index.definition().damage())
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     public Catalog with(IndexMetadata index) {

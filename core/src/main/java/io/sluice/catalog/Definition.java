@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.error.SluiceException;
 import io.sluice.format.Envelope;
 import io.sluice.json.Json;
 import io.sluice.json.JsonSize;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Definition {
     private final Id id;
     private final @Nullable Content content;
+    private final @Nullable String damage;
 
     /**
      * Names a definition among those of its index.
@@ -46,6 +48,11 @@ public final class Definition {
     }
 
     private Definition(Id id, @Nullable Content content) {
+        this(id, content, null);
+    }
+
+    private Definition(Id id, @Nullable Content content, @Nullable String damage) {
+        this.damage = damage;
         this.id = id;
         this.content = content;
     }
@@ -75,12 +82,12 @@ public final class Definition {
 
     /** About how many fields it has, or more. It parses nothing. */
     public int width() {
-        return content().objects();
+        return damage != null ? 0 : content().objects();
     }
 
     /** About what it takes on every node, whether or not that compiles it. */
     long heapBytes() {
-        return content().heapBytes();
+        return damage != null ? 0 : content().heapBytes();
     }
 
     boolean isUploaded() {
@@ -94,6 +101,26 @@ public final class Definition {
     /** The id alone, which is all that the catalog's object holds. */
     Definition reference() {
         return new Definition(id, null);
+    }
+
+    /** Stands in for one whose object cannot be read. Any use of its settings or mapping is a 503 with that cause. */
+    Definition damaged(String cause) {
+        return new Definition(id, null, cause);
+    }
+
+    /** Why it could not be read, or null. */
+    public @Nullable String damage() {
+        return damage;
+    }
+
+    @Nullable
+    SluiceException refusal() {
+        return damage == null ? null : new SluiceException(503, "blob_store_exception", damage);
+    }
+
+    public void requireWhole() {
+        SluiceException refusal = refusal();
+        if (refusal != null) throw refusal;
     }
 
     boolean isReference() {
@@ -130,6 +157,7 @@ public final class Definition {
     }
 
     private Content content() {
+        requireWhole();
         return Objects.requireNonNull(content, "only the definition's id was read");
     }
 

@@ -4,6 +4,7 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
+import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,12 +36,13 @@ final class DefinitionObjects {
         String key = key(indexUuid, id);
         BlobStore.Blob blob = requests.get(key);
         if (blob == null) return null;
-        Definition definition = fibers.call(() -> Definition.decode(blob.bytes()));
+        Definition definition =
+                fibers.call(() -> Stored.of(key, blob, Definition::decode).value());
         if (!definition.id().equals(id)) throw new CorruptDataException(key + " holds " + definition.id());
         return definition;
     }
 
-    /** The catalog with whole definitions in place of their ids. Those that {@code known} has are not read again. */
+    /** The catalog with whole definitions in place of their ids. Those that {@code known} has are not read again. One that is damaged or missing stops only its own index. */
     Catalog fill(Catalog stored, Catalog known) {
         Catalog partly = stored.withDefinitions(index -> {
             IndexMetadata old = known.byUuid(index.uuid());
@@ -48,9 +50,16 @@ final class DefinitionObjects {
             return old != null && old.definition().id().equals(named.id()) ? old.definition() : named;
         });
         return replace(partly, Definition::isReference, index -> {
-            Definition found = read(index.uuid(), index.definition().id());
-            if (found != null) return found;
-            throw new CorruptDataException(key(index.uuid(), index.definition().id()) + " is missing from the bucket");
+            Definition.Id id = index.definition().id();
+            String cause = key(index.uuid(), id) + " is missing from the bucket";
+            try {
+                Definition found = read(index.uuid(), id);
+                if (found != null) return found;
+            } catch (CorruptDataException e) {
+                cause = e.getMessage();
+            }
+            return index.definition()
+                    .damaged("the settings and mapping of [" + index.name() + "] cannot be read: " + cause);
         });
     }
 

@@ -74,17 +74,19 @@ public record IndexMetadata(
 
     /** Whether clients are kept out. Its copies are kept up all the same. */
     public boolean closed() {
-        return settings().has(CLOSED);
+        return definition.damage() == null && settings().has(CLOSED);
     }
 
-    /** The 400 that a closed index gives, or null. */
+    /** The 400 that a closed index gives, the 503 of one whose definition is damaged, or null. */
     public @Nullable SluiceException closedRefusal() {
+        if (definition.damage() != null) return definition.refusal();
         return closed() ? new SluiceException(400, "index_closed_exception", "index [" + name + "] is closed") : null;
     }
 
     /** Why it takes no writes, or null if it does. */
     public @Nullable SluiceException writeRefusal() {
-        if (closed()) return closedRefusal();
+        SluiceException closed = closedRefusal();
+        if (closed != null) return closed;
         for (String block : List.of("write", "read_only")) {
             if (settings().path("blocks").path(block).asBoolean()) {
                 return new SluiceException(

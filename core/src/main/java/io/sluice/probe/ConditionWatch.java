@@ -13,6 +13,7 @@ import io.sluice.transport.Transport;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,18 +33,26 @@ public final class ConditionWatch {
 
     private static final int REPLACERS = 3;
 
+    /** A failover or a change of the catalog waits for this test, so it is small, and a slow store does not hold them up. */
+    private static final int QUICK_RACERS = 4;
+
+    private static final long QUICK_PATIENCE_MILLIS = 500;
+
     private final Fibers fibers;
     private final Bucket bucket;
     private final Transport transport;
     private final ClusterView cluster;
     private final ProbeKeys keys;
+    private final SecondSite secondSite;
+    private CompletableFuture<Void> quickTest = CompletableFuture.completedFuture(null);
 
-    public ConditionWatch(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster) {
+    public ConditionWatch(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster, String clusterUuid) {
         this.fibers = fibers;
         this.bucket = bucket;
         this.transport = transport;
         this.cluster = cluster;
         this.keys = new ProbeKeys(fibers, bucket);
+        this.secondSite = new SecondSite(fibers, bucket, transport, cluster, clusterUuid, this::onFlaw);
         transport.register(
                 UNSAFE,
                 (_, request) -> fibers.supply(() -> {
@@ -54,6 +63,8 @@ public final class ConditionWatch {
 
     /** Tests once in each period, which is held between 10 s and a minute. */
     public void run(long periodMillis) {
+        bucket.testConditionsBy(this::testQuickly);
+        fibers.start(secondSite::run);
         StoreHealth health = bucket.health();
         long writesSeen = health.conditionalWrites();
         while (true) {
@@ -63,14 +74,27 @@ public final class ConditionWatch {
             if (isController) keys.sweepIfDue();
             if (!isController && health.conditionalWrites() == writesSeen) continue;
             writesSeen = health.conditionalWrites();
-            String key = Keys.newProbe(fibers.random());
-            String flaw = Atomicity.test(fibers, bucket.requests(Priority.URGENT, () -> true), key, RACERS, REPLACERS)
-                    .flaw();
-            keys.discard(key);
-            if (flaw == null) continue;
-            condemn(flaw);
-            tellEveryNode(flaw);
+            test(RACERS, REPLACERS);
         }
+    }
+
+    private void testQuickly() {
+        if (bucket.budget().underPressure() || bucket.health().unsafe() != null) return;
+        if (quickTest.isDone()) quickTest = fibers.run(() -> test(QUICK_RACERS, 0));
+        fibers.waitFor(quickTest, QUICK_PATIENCE_MILLIS);
+    }
+
+    private void test(int creators, int replacers) {
+        String key = Keys.newProbe(fibers.random());
+        String flaw = Atomicity.test(fibers, bucket.requests(Priority.URGENT, () -> true), key, creators, replacers)
+                .flaw();
+        keys.discard(key);
+        if (flaw != null) onFlaw(flaw);
+    }
+
+    private void onFlaw(String flaw) {
+        condemn(flaw);
+        fibers.start(() -> tellEveryNode(flaw));
     }
 
     private void condemn(String flaw) {

@@ -17,6 +17,7 @@ public record SnapshotContent(List<Index> indices) {
     /** An index as it was, with its shards in order. */
     public record Index(IndexMetadata metadata, List<PinnedShard> shards) {
         public Index {
+            metadata.definition().requireWhole();
             if (shards.size() != metadata.shards())
                 throw new CorruptDataException(
                         "a snapshot has " + shards.size() + " of an index's " + metadata.shards() + " shards");

@@ -57,6 +57,9 @@ record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalo
                     .forEach((index, shards) ->
                             chores.run(index, () -> node.fibers().waitFor(catalog.retire(shards), Fibers.FOREVER)));
             janitor.sweep(this::inCatalog);
+            janitor.replaceDamagedHeads(() -> catalog.current().indices().values().stream()
+                    .flatMap(index -> index.shardIds().stream())
+                    .toList());
             chores.run("definitions", definitions::sweep);
         }
     }

@@ -225,7 +225,8 @@ final class Node {
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
         fibers.start(() -> snapshots.tend(cluster::isController, context.cleanupGraceMillis()));
-        ConditionWatch conditions = new ConditionWatch(fibers, bucket, transport, cluster);
+        ConditionWatch conditions = new ConditionWatch(
+                fibers, bucket, transport, cluster, catalog.current().clusterUuid());
         fibers.start(() -> conditions.run(context.cleanupGraceMillis()));
         fibers.start(new WriteTrials(fibers, bucket, transport, cluster)::run);
         NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);

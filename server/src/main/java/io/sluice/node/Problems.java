@@ -35,6 +35,7 @@ record Problems(StoreHealth store, DiskRoom room, SegmentMemory segments, Catalo
         store.lastingTroubles()
                 .forEach((verb, reason) -> problems.add(new Problem(reason, stopsWrites, FOR_FILES.contains(verb))));
         store.damage().forEach(cause -> problems.add(new Problem(cause, false, false)));
+        catalogs.current().damage().forEach(cause -> problems.add(new Problem(cause, false, false)));
         String writeRefusal = replication.writeRefusal();
         if (writeRefusal != null) problems.add(new Problem(writeRefusal, false, false));
         String noRoom = room.problem();

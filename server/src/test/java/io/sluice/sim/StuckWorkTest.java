@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ final class StuckWorkTest {
     private final SimNode primary = start("primary");
     private final SimNode replica = start("replica");
     private final SimNode spare = start("spare");
+    private final List<String> absent = new ArrayList<>();
     private long layouts;
 
     @BeforeEach
@@ -67,6 +69,30 @@ final class StuckWorkTest {
         CompletableFuture<?> merge = merge(List.of());
         assertThat(world.runUntil(merge::isDone, 14_000)).isFalse();
         assertThat(world.runUntil(merge::isDone, 30_000)).isTrue();
+    }
+
+    @Test
+    void aMergeThatNoLiveReplicaCanCheckIsReadBack() throws IOException {
+        replica.fibers().kill();
+        absent.add(replica.name());
+        assign(ITEMS, primary, 0, replica);
+        world.runFor(15_000);
+        CompletableFuture<?> merge = merge(List.of());
+        assertThat(world.runUntil(() -> !bucket.uploads().isEmpty(), 5_000)).isTrue();
+        Set<String> before = Set.copyOf(bucket.objects().keySet());
+        assertThat(world.runUntil(() -> bucket.uploads().isEmpty(), 30_000)).isTrue();
+        String key = bucket.objects().keySet().stream()
+                .filter(stored -> stored.startsWith(Keys.segments(ITEMS)) && !before.contains(stored))
+                .findAny()
+                .orElseThrow();
+        byte[] rotten = bucket.get(key).bytes().clone();
+        rotten[rotten.length / 2] ^= 1;
+        bucket.objects().put(key, blob(rotten));
+        assertThat(world.runUntil(merge::isDone, 30_000)).isTrue();
+        world.runFor(3_000);
+        assertThat(entry().merges())
+                .singleElement()
+                .matches(files -> !files.getFirst().key().equals(key));
     }
 
     @Test
@@ -187,7 +213,8 @@ final class StuckWorkTest {
         List<String> names = Arrays.stream(replicas).map(SimNode::name).toList();
         assignments.put(shard, new Layout.Assignment(holder.name(), replacesTerm, replacesTerm > 0, names, List.of()));
         SortedMap<String, Layout.Member> members = new TreeMap<>();
-        nodes.forEach(node -> members.put(node.name(), new Layout.Member(node.name(), "", "", "", true, false)));
+        nodes.forEach(node -> members.put(
+                node.name(), new Layout.Member(node.name(), "", "", "", !absent.contains(node.name()), false)));
         Layout layout = new Layout(1, ++layouts, "", members, new TreeMap<>(assignments));
         nodes.forEach(node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));
     }

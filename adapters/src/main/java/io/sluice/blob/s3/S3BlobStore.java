@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
@@ -272,12 +274,29 @@ public final class S3BlobStore implements BlobStore, Closeable {
                         .versionId(NO_VERSION)
                         .build())
                 .toList();
-        if (!markers.isEmpty())
+        if (!markers.isEmpty()) {
             requireNoErrors(
                     holder.deleteObjects(request -> request.bucket(bucket)
                             .delete(all -> all.objects(markers).quiet(true))),
                     "delete markers (s3:DeleteObjectVersion)");
+            // An object from when versioning was on needs its marker. One that this sample misses is in the next
+            // round's batch.
+            if (exists(
+                    holder,
+                    markers.get(ThreadLocalRandom.current().nextInt(markers.size()))
+                            .key()))
+                reply = holder.deleteObjects(request -> request.bucket(bucket).delete(all -> all.objects(objects)));
+        }
         requireNoErrors(reply, "keys");
+    }
+
+    private boolean exists(S3Client holder, String key) {
+        try {
+            holder.headObject(request -> request.bucket(bucket).key(key));
+            return true;
+        } catch (NoSuchKeyException _) {
+            return false;
+        }
     }
 
     /** MinIO leaves out an id that S3 gives as "null". */

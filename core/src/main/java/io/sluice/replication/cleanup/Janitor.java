@@ -1,5 +1,6 @@
 package io.sluice.replication.cleanup;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Chores;
@@ -27,8 +28,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Removes the packs and logs of dead writers, and those objects of deleted shards that nothing pins. Heads, seals and owners stay. */
@@ -45,6 +48,9 @@ public final class Janitor {
 
     /** A tombstone is final, and a snapshot may keep its shard's objects for months. */
     private final Set<ShardId> retired = new HashSet<>();
+
+    /** Dead writers whose heads were unreadable in the last sweep. */
+    private final Set<String> headless = new TreeSet<>();
 
     private final Pins pins;
     private final Chores<String> steps;
@@ -68,6 +74,26 @@ public final class Janitor {
         steps.run("dead writers", this::sweepWriters);
         steps.run("deleted shards", () -> sweepDeletedShards(inCatalog));
         steps.run("unfinished uploads", () -> abortUploads(ofDeletedShards(inCatalog)));
+    }
+
+    /**
+     * Only its head says which shards need a dead writer. If that is damaged, it gets an empty one once none of all the shards can.
+     *
+     * @param live every shard in the catalog
+     */
+    public void replaceDamagedHeads(Supplier<List<ShardId>> live) {
+        for (String writer : List.copyOf(headless)) {
+            steps.run(Keys.head(writer), () -> {
+                BlobStore.Blob damaged = requests.get(Keys.head(writer));
+                Succession succession = new Succession(requests);
+                if (!live.get().stream().allMatch(shard -> succession.isFreeOf(shard, writer))) return;
+                requests.write(
+                        Keys.head(writer),
+                        Head.empty(writer).seal(Head.LOG_OPEN).encode(),
+                        damaged == null ? BlobStore.Condition.ABSENT : new BlobStore.Condition.Matches(damaged.etag()));
+            });
+        }
+        headless.clear();
     }
 
     private void sweepWriters() {
@@ -116,7 +142,13 @@ public final class Janitor {
     }
 
     private void finishIfUnneeded(String writer, Succession succession) {
-        Stored<Head> head = Stored.head(requests, writer);
+        Stored<Head> head;
+        try {
+            head = Stored.head(requests, writer);
+        } catch (CorruptDataException e) {
+            if (suspects.contains(writer)) headless.add(writer);
+            throw e;
+        }
         if (!head.value().sealed()) {
             // It died holding no shard, so no takeover will seal it. A mistake here only costs it a new id.
             if (!suspects.contains(writer) || !unneeded(head.value(), succession)) return;

@@ -3,6 +3,7 @@ package io.sluice.replication.publish;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
+import io.sluice.cluster.Layout;
 import io.sluice.format.Bundle;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
@@ -75,7 +76,8 @@ final class Checkpoints {
         this.storage = storage;
         this.retention = new Retention(term, node.cleanupGraceMillis());
         this.objects = new ShardObjects(node, shard, term, retention, wanted);
-        this.merges = new MergesAhead(node, storage, objects, places, roster, wanted);
+        this.merges = new MergesAhead(
+                node, storage, objects, places, roster, () -> hasReplicas(node.assignment(shard)), wanted);
         if (base == null) return;
         places.inherit(base.files());
         places.keys().filter(key -> !Keys.isPack(key)).forEach(retention::onFound);
@@ -226,5 +228,9 @@ final class Checkpoints {
 
     private long tooOldForPack() {
         return node.now() - FilePlaces.GRACES_AT_REST * node.cleanupGraceMillis();
+    }
+
+    private static boolean hasReplicas(Layout.@Nullable Assignment assignment) {
+        return assignment != null && assignment.goal().replicas() > 0;
     }
 }

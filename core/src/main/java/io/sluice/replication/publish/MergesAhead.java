@@ -1,6 +1,7 @@
 package io.sluice.replication.publish;
 
 import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
 import io.sluice.format.StoredFile;
 import io.sluice.replication.message.MergeReport;
 import io.sluice.replication.message.NodeContext;
@@ -45,6 +46,7 @@ final class MergesAhead {
     private final ShardObjects objects;
     private final FilePlaces places;
     private final Roster roster;
+    private final BooleanSupplier hasReplicas;
     private final BooleanSupplier wanted;
     private final List<Merge> pending = new ArrayList<>();
     private int inFlight;
@@ -55,7 +57,9 @@ final class MergesAhead {
             ShardObjects objects,
             FilePlaces places,
             Roster roster,
+            BooleanSupplier hasReplicas,
             BooleanSupplier wanted) {
+        this.hasReplicas = hasReplicas;
         this.node = node;
         this.storage = storage;
         this.objects = objects;
@@ -80,8 +84,8 @@ final class MergesAhead {
                 places.add(merge.files, node.now());
                 pending.add(merge);
                 String key = merge.files.getFirst().key();
-                if (awaitReplicas(key, onceHealthy) == MergeWait.Verdict.ADMIT) return;
-                LOG.warn("replicas find {} damaged, so it is stored again", key);
+                if (awaitReplicas(merge, priority, onceHealthy) == MergeWait.Verdict.ADMIT) return;
+                LOG.warn("{} is found damaged, so it is stored again", key);
                 pending.remove(merge);
             }
         } finally {
@@ -124,9 +128,10 @@ final class MergesAhead {
     /**
      * A replica that stops serving meanwhile is still waited for, or a short outage of the store would release the merge
      * to no replica at all, and none could serve until it had fetched it. For the same reason, if none has served since the merge
-     * ended, all are waited for.
+     * ended, all are waited for. If none lives, this node checks the object in their place.
      */
-    private MergeWait.Verdict awaitReplicas(String key, Set<String> onceHealthy) {
+    private MergeWait.Verdict awaitReplicas(Merge merge, Priority priority, Set<String> onceHealthy) {
+        String key = merge.files.getFirst().key();
         MergeWait wait = new MergeWait();
         while (wanted.getAsBoolean()) {
             onceHealthy.addAll(roster.healthyReplicas(node.name(), node.now()));
@@ -134,6 +139,11 @@ final class MergesAhead {
             List<String> awaited = onceHealthy.stream().filter(roster::isListed).toList();
             for (String replica : awaited.isEmpty() ? roster.listedReplicas(node.name()) : awaited)
                 reports.put(replica, roster.merge(replica, key));
+            if (reports.isEmpty() && hasReplicas.getAsBoolean()) {
+                Requests requests = node.bucket().requests(priority, wanted);
+                if (!merge.files.stream().allMatch(file -> ReadBack.matches(requests, file)))
+                    return MergeWait.Verdict.STORE_AGAIN;
+            }
             MergeWait.Verdict verdict = wait.judge(reports, node.now());
             if (verdict != MergeWait.Verdict.WAIT) return verdict;
             node.fibers().sleep(POLL_MILLIS);

@@ -1,6 +1,11 @@
 package io.sluice.replication.takeover;
 
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
@@ -9,12 +14,17 @@ import java.util.function.ToLongFunction;
 
 /** Ends a deleted index's shards for good, by a takeover whose owner is the tombstone. */
 public final class Retirement {
+    /** One failure may be a misreading. */
+    private static final int TRIES_BEFORE_DAMAGE = 2;
+
     private final Fibers fibers;
+    private final Requests requests;
     private final Takeover takeover;
 
     /** The seals that it may set end other shards' logs too, so it needs {@link Witnesses#ask} like any takeover. */
     public Retirement(Fibers fibers, Bucket bucket, ToLongFunction<String> witnessedSlots) {
         this.fibers = fibers;
+        this.requests = bucket.requests(Priority.URGENT, () -> true);
         this.takeover = new Takeover(fibers, bucket, Takeover.LITTLE_MEMORY_BYTES, witnessedSlots);
     }
 
@@ -51,7 +61,26 @@ public final class Retirement {
             }
         };
         fibers.awaitAll(shards.stream()
-                .map(shard -> fibers.supply(() -> takeover.claim(shard, () -> Owner.TOMBSTONE, order)))
+                .map(shard -> fibers.run(() -> retire(shard, order)))
                 .toList());
+    }
+
+    /** If the owner record or its writer's head is damaged, nobody can be sealed, and nobody else can take the shard either. */
+    private void retire(ShardId shard, Takeover.Order order) {
+        for (int tries = 1; ; tries++) {
+            BlobStore.Blob before = tries < TRIES_BEFORE_DAMAGE ? null : requests.get(Keys.owner(shard));
+            try {
+                takeover.claim(shard, () -> Owner.TOMBSTONE, order);
+                return;
+            } catch (CorruptDataException _) {
+                if (before != null && bury(shard, before)) return;
+            }
+        }
+    }
+
+    private boolean bury(ShardId shard, BlobStore.Blob record) {
+        byte[] tombstone = new Owner(1, Owner.TOMBSTONE, Owner.Base.EMPTY).encode();
+        return requests.write(Keys.owner(shard), tombstone, new BlobStore.Condition.Matches(record.etag()))
+                instanceof Requests.Outcome.Won;
     }
 }

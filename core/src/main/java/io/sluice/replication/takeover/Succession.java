@@ -34,6 +34,14 @@ public final class Succession {
         return settledAfter(shard, term);
     }
 
+    /** Whether no copy or takeover of the shard can need anything of that writer, which is not asked. */
+    public boolean isFreeOf(ShardId shard, String writer) {
+        Stored<Owner> stored = Stored.owner(requests, shard);
+        return stored != null
+                && !stored.value().writer().equals(writer)
+                && isOver(shard, stored.value().term() - 1);
+    }
+
     private boolean settledAfter(ShardId shard, long term) {
         return settledTerms.getOrDefault(shard, term) > term;
     }

@@ -58,6 +58,7 @@ public final class Takeover {
     private record Deposed(Head head, SealedLog log) {}
 
     private final Fibers fibers;
+    private final Bucket bucket;
     private final Requests requests;
     private final Seals seals;
     private final EarlierOwners earlierOwners;
@@ -78,6 +79,7 @@ public final class Takeover {
      */
     public Takeover(Fibers fibers, Bucket bucket, long memoryBytes, ToLongFunction<String> witnessedSlots) {
         this.fibers = fibers;
+        this.bucket = bucket;
         // A conditional write that was sent is followed until its outcome is known.
         this.requests = bucket.requests(Priority.URGENT, () -> true).hedged(new Hedging(0.2));
         this.seals = new Seals(fibers, requests);
@@ -192,6 +194,7 @@ public final class Takeover {
                 _ -> fibers.supply(() -> {
                     try {
                         CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(writer));
+                        bucket.testConditions();
                         Head head = seals.sealHead(Objects.requireNonNull(seen)).value();
                         return new Deposed(head, seals.sealLog(head, surveyBytes, witnessed));
                     } finally {

@@ -1,5 +1,6 @@
 package io.sluice.index.folder;
 
+import io.sluice.index.codec.checked.CheckedInput;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Set;
@@ -8,9 +9,12 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.NoLockFactory;
+import org.apache.lucene.util.IOUtils;
 
 /** Lucene's read-only view of a shard's whole files. */
 public class FolderDirectory extends BaseDirectory {
+    private static final int CHECKED_BYTES = 64 << 10;
+
     public final ShardFolder folder;
 
     public FolderDirectory(ShardFolder folder) {
@@ -33,7 +37,14 @@ public class FolderDirectory extends BaseDirectory {
 
     @Override
     public IndexInput openInput(String name, IOContext context) throws IOException {
-        return folder.openAtRandom(name, context);
+        IndexInput in = folder.openAtRandom(name, context);
+        if (!SegmentFiles.holdsChanges(name)) return in;
+        try {
+            return CheckedInput.ofFile(in, folder.require(name).file.checksum(), CHECKED_BYTES);
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(in);
+            throw e;
+        }
     }
 
     @Override

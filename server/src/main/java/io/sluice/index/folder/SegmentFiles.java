@@ -45,6 +45,11 @@ public final class SegmentFiles {
         return name.endsWith(MARKERS);
     }
 
+    /** Deletes or rows, which have no checksum inside. */
+    static boolean holdsChanges(String name) {
+        return name.endsWith(BITMAP) || name.endsWith(ROWS);
+    }
+
     /** Only segments of older releases have these two. Lucene reads them whole, and tests their checksums, each time that it opens the segment. */
     static boolean isCheckedOnEveryRead(String name) {
         return name.endsWith(ENTRIES) || name.endsWith(INFO);

@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import io.sluice.index.codec.checked.CheckedInput;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
@@ -21,6 +22,9 @@ import org.apache.lucene.util.IOUtils;
  * hold is the caller's business. Thread-safe.
  */
 public final class MarkerFiles {
+    /** A search for an id reads a few bytes in each of many places. */
+    private static final int CHECKED_BYTES = 256;
+
     private final WriterDirectory directory;
     private final Map<String, IndexInput> open = new TreeMap<>();
     private long nextNumber;
@@ -54,11 +58,12 @@ public final class MarkerFiles {
         open.put(name, directory.openInput(name, IOContext.DEFAULT));
     }
 
-    /** It is valid until the file is deleted or the writer closes. */
+    /** It serves one thread at a time, until the file is deleted or the writer closes. A read of damaged bytes fails. */
     public synchronized RandomAccessInput read(String name) throws IOException {
         IndexInput in = open.get(name);
         if (in == null) throw new NoSuchFileException(name);
-        return in.randomAccessSlice(0, in.length());
+        return CheckedInput.ofFile(
+                in.clone(), directory.folder.require(name).file.checksum(), CHECKED_BYTES);
     }
 
     public synchronized void delete(String name) throws IOException {

@@ -13,7 +13,7 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.jspecify.annotations.Nullable;
 
-/** One immutable file of markers, searched where it lies. It takes no heap. */
+/** One immutable file of markers, searched where it lies. Only the checksums of its blocks take heap. */
 final class MarkerTable {
 
     private final RandomAccessInput file;

@@ -28,6 +28,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -183,6 +184,9 @@ final class PrimaryShard implements Primary {
             // Lucene's buffer stays claimed until the node is within its limit again.
             if (memory.isHeavy()) relieveMemory();
             return turn;
+        } catch (CorruptIndexException e) {
+            writer.fail(e);
+            throw e;
         }
     }
 
@@ -250,7 +254,7 @@ final class PrimaryShard implements Primary {
         IndexMetadata index = host.mappings().index();
         lock.lock();
         try {
-            if (index == null || !isActive()) return;
+            if (index == null || index.definition().damage() != null || !isActive()) return;
             documents.tick();
             busyness.tick();
             if (ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;

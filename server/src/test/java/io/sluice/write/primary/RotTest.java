@@ -4,11 +4,15 @@ import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.id.CheckpointId;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.shard.Primary;
 import io.sluice.write.Matches;
 import io.sluice.write.Operation;
+import io.sluice.write.Operations;
+import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -106,6 +110,47 @@ final class RotTest {
             };
             assertThatThrownBy(() -> rig.primary.requests().merge(new ShardRequest.Merge(1, false)))
                     .hasRootCauseInstanceOf(CorruptIndexException.class);
+        }
+    }
+
+    @Test
+    void aDeleteMarkerThatRotHidesRevivesNothing() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, MAPPING, 1 << 30)) {
+            rig.write(Stream.concat(Stream.of(NEEDLE), IntStream.range(0, 1_500).mapToObj(n -> "" + n))
+                    .map(id -> Operations.delete(id, Operations.external(100)))
+                    .toArray(Operation[]::new));
+            try (Stream<Path> files = Files.list(folder)) {
+                rot(
+                        files.filter(file -> file.toString().endsWith(".gone"))
+                                .findAny()
+                                .orElseThrow(),
+                        NEEDLE);
+            }
+            ShardRequest late = rig.batch(index(NEEDLE, "{}", Operations.external(50)));
+            assertThat(rig.send(late, false).join()).isInstanceOf(ShardReply.Unknown.class);
+            assertThat(rig.link.failures).isNotEmpty();
+        }
+    }
+
+    @Test
+    void changesInPlaceAreNotLoadedFromADamagedFile() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, "{'properties':{'n':{'type':'long'}}}", 1 << 30)) {
+            rig.write(IntStream.range(0, 20_000)
+                    .mapToObj(n -> index("" + n, "{'n':0}"))
+                    .toArray(Operation[]::new));
+            rig.publish();
+            rig.write(IntStream.range(0, 1_000)
+                    .mapToObj(n -> Operations.update("" + n, "{'n':" + (n * 7_919L * n + 1) + "}"))
+                    .toArray(Operation[]::new));
+            Primary.Capture capture = rig.primary.capture();
+            try (Stream<Path> files = Files.list(folder)) {
+                ByteBuffer rows = map(files.filter(file -> file.toString().endsWith(".row"))
+                        .findAny()
+                        .orElseThrow());
+                flip(rows, rows.limit() / 2);
+            }
+            assertThatThrownBy(() -> rig.storage.serve(new CheckpointId(1, 100), capture.snapshot()))
+                    .hasMessageContaining("fails its checksum");
         }
     }
 

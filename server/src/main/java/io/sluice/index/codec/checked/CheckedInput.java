@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.SegmentInfo;
@@ -16,7 +18,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.IOUtils;
 
 /**
- * Gives ids, and the stored fields of releases before 0.3.0, the checks that their formats lack. Their file is read once, against its own
+ * Gives ids, delete markers, and the stored fields of releases before 0.3.0, the checks that their formats lack. Their file is read once, against its own
  * checksum, to note one for each block, and every later read tests those.
  */
 public final class CheckedInput extends BufferedIndexInput {
@@ -35,7 +37,7 @@ public final class CheckedInput extends BufferedIndexInput {
     private int blockNumber = -1;
 
     private CheckedInput(IndexInput in, int[] checksums, int blockBytes) {
-        super(in.toString());
+        super(in.toString(), Math.min(BUFFER_SIZE, blockBytes));
         this.in = in;
         this.checksums = checksums;
         this.blockBytes = blockBytes;
@@ -51,7 +53,9 @@ public final class CheckedInput extends BufferedIndexInput {
         String key = HexFormat.of().formatHex(segment.getId()) + file;
         try {
             int[] checksums = IN_USE.getIfPresent(key);
-            if (checksums == null) checksums = checksumsOf(in, blockBytes);
+            if (checksums == null)
+                checksums = checksumsOf(
+                        in, blockBytes, new CRC32(), in.length() - Long.BYTES, CodecUtil.retrieveChecksum(in));
             IN_USE.put(key, checksums);
             return new CheckedInput(in, checksums, blockBytes);
         } catch (IOException | RuntimeException e) {
@@ -60,10 +64,15 @@ public final class CheckedInput extends BufferedIndexInput {
         }
     }
 
-    private static int[] checksumsOf(IndexInput in, int blockBytes) throws IOException {
+    /** For a file with no footer, whose whole has that CRC-32C. Closing the result closes the input. */
+    public static CheckedInput ofFile(IndexInput in, int crc32c, int blockBytes) throws IOException {
+        int[] checksums = checksumsOf(in, blockBytes, new CRC32C(), in.length(), Integer.toUnsignedLong(crc32c));
+        return new CheckedInput(in, checksums, blockBytes);
+    }
+
+    private static int[] checksumsOf(IndexInput in, int blockBytes, Checksum whole, long covered, long expected)
+            throws IOException {
         int[] checksums = new int[Math.toIntExact(Math.ceilDiv(in.length(), blockBytes))];
-        long covered = in.length() - Long.BYTES;
-        CRC32 whole = new CRC32();
         byte[] block = new byte[0];
         for (int number = 0; number < checksums.length; number++) {
             long start = (long) number * blockBytes;
@@ -72,8 +81,7 @@ public final class CheckedInput extends BufferedIndexInput {
             checksums[number] = Crc32c.of(block);
             whole.update(block, 0, Math.clamp(covered - start, 0, block.length));
         }
-        if (whole.getValue() != CodecUtil.retrieveChecksum(in))
-            throw new CorruptIndexException("it fails its checksum", in);
+        if (whole.getValue() != expected) throw new CorruptIndexException("it fails its checksum", in);
         return checksums;
     }
 

@@ -60,6 +60,8 @@ public final class CatalogEditor {
 
     /** Throws a 403 for an index whose definition may not change. */
     static IndexMetadata changeable(IndexMetadata index) {
+        // One whose definition is damaged can still be deleted. A change to that fails where it reads it.
+        if (index.definition().damage() != null) return index;
         if (!index.settings().path("blocks").path("read_only").asBoolean()) return index;
         throw new SluiceException(
                 403,

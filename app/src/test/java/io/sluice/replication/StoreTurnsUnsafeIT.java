@@ -1,0 +1,23 @@
+package io.sluice.replication;
+
+import static io.sluice.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.launch.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A store that has stopped keeping conditions is found out before a write that rests on them, not a minute later. */
+final class StoreTurnsUnsafeIT {
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster("--nodes=1", "--node-arg=--cleanup-grace=60s");
+
+    @Test
+    void theCatalogIsNotChanged() {
+        cluster.awaitGreen();
+        cluster.storeFaults("{\"quirks\": [\"ignoredConditions\"]}");
+        assertThat(cluster.call("PUT", "/items?cluster_manager_timeout=3s", "").status())
+                .isEqualTo(503);
+        eventually(() -> assertThat(cluster.get("/_cluster/health").body()).contains("not atomic"));
+    }
+}

@@ -1,0 +1,13 @@
+# A write that 0.1.0 left unpublished is replayed by the newest mapping
+
+**No fix exists.** The runbook's refresh before the upgrade avoids it.
+
+**Found by** a reading of the manual, which admitted it.
+
+**How it shows.** Release 0.1.0 took a document while a field was unmapped, took a mapping for that field, and was killed. After the upgrade a search of the field finds the document, which it would not have before. Its source is whole.
+
+**Cause.** That release's log record names the mapping's version, but its catalog held only the newest mapping and was replaced in place. The one that accepted the write is nowhere in the bucket, nor on a disk. 0.1.0 itself replays by the newest.
+
+Refusing such a replay would turn a difference in indexing into an index that cannot open. Guessing the old mapping from the fields of published segments cannot tell a new field from one that no document had yet.
+
+**Test.** `known-issues/old-write-newest-mapping.py`, which is expected to fail. `KeptBucketIT.keepsAnUnpublishedWriteThatTheNewestMappingRefuses` shows that the write is kept.

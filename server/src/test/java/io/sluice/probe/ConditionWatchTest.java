@@ -1,0 +1,64 @@
+package io.sluice.probe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.Bucket;
+import io.sluice.cluster.FakeView;
+import io.sluice.cluster.Layout;
+import io.sluice.sim.SimBucket;
+import io.sluice.sim.SimFibers;
+import io.sluice.sim.SimNetwork;
+import io.sluice.sim.SimStore;
+import io.sluice.sim.World;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Two sites are two buckets to a key that has not been replicated yet. */
+final class ConditionWatchTest {
+    private final World world = new World(1);
+    private final SimNetwork network = new SimNetwork(world);
+    private final SimBucket site = new SimBucket();
+
+    @Test
+    void nodesThatWriteToTwoSitesAllStopWriting() {
+        List<Bucket> nodes = List.of(start("a", site), start("b", site), start("c", new SimBucket()));
+        world.runFor(5_000);
+        assertThat(nodes).allSatisfy(node -> assertThat(node.health().unsafe()).contains("[a] and [c]"));
+    }
+
+    @Test
+    void oneSitePassesAndKeepsNothing() {
+        List<Bucket> nodes = List.of(start("a", site), start("b", site), start("c", site));
+        world.runFor(50_000);
+        assertThat(nodes).allSatisfy(node -> assertThat(node.health().unsafe()).isNull());
+        assertThat(site.objects()).isEmpty();
+    }
+
+    @Test
+    void aNodeWithAnotherClustersBucketStopsNobody() {
+        Bucket controller = start("a", site);
+        start("b", site);
+        start("c", new SimBucket(), "another");
+        world.runFor(30_000);
+        assertThat(controller.health().unsafe()).isNull();
+    }
+
+    private Bucket start(String name, SimBucket objects) {
+        return start(name, objects, "cluster");
+    }
+
+    private Bucket start(String name, SimBucket objects, String clusterUuid) {
+        SimFibers fibers = new SimFibers(world);
+        SimStore store = new SimStore(world, objects, fibers, new SimStore.Faults());
+        Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
+        SortedMap<String, Layout.Member> members = new TreeMap<>();
+        for (String node : List.of("a", "b", "c")) members.put(node, new Layout.Member(node, "", "", "", true, false));
+        FakeView view = new FakeView(name);
+        view.accept(new Layout(1, 1, "a", members, new TreeMap<>()));
+        ConditionWatch watch = new ConditionWatch(fibers, bucket, network.connect(name, fibers), view, clusterUuid);
+        fibers.start(() -> watch.run(60_000));
+        return bucket;
+    }
+}
