@@ -242,6 +242,11 @@ final class SnapshotsIT {
                         .join();
             }
             other.start("node-1");
+            eventually(() -> assertThat(keys(other)).anyMatch(key -> key.endsWith("/owner")));
+            assertThat(copy().failure()).contains("a cluster is running");
+            other.kill("node-1");
+            assertThat(copy().succeeded().output()).contains("0 objects");
+            other.start("node-1");
             restore(other, "one", "{\"index_settings\": {\"number_of_replicas\": 0}}");
             assertHas(other, "items", 25);
         }

@@ -8,6 +8,7 @@ import io.sluice.json.Json;
 import io.sluice.launch.Script;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -80,6 +81,21 @@ class MigrationIT {
             feed.join();
         }
         assertThat(contents(next)).hasSizeBetween(ITEMS / 2, ITEMS - 1).isEqualTo(contents(old));
+    }
+
+    @Test
+    void anExportTakesSmallerPagesOnceItMeetsLargeDocuments() throws IOException {
+        CLUSTER.createIndex("large", "{\"mappings\": {\"dynamic\": false}}");
+        String line = "{\"index\": {}}\n{\"text\": \"%s\"}\n";
+        send("large", line.formatted("x").repeat(1_000));
+        CLUSTER.call("POST", "/large/_refresh", "").ok();
+        for (int bulk = 0; bulk < 10; bulk++)
+            send("large", line.formatted("x".repeat(40_000)).repeat(100));
+        Path file = folder.resolve("out");
+        Script.run("export", "large", file.toString(), "--url", CLUSTER.url()).succeeded();
+        assertThat(Files.readAllLines(file).stream().map(hit -> hit.substring(0, hit.indexOf("_source"))))
+                .hasSize(2_000)
+                .doesNotHaveDuplicates();
     }
 
     @Test

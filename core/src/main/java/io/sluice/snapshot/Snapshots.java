@@ -33,7 +33,7 @@ import java.util.function.UnaryOperator;
 public final class Snapshots {
 
     /** The catalog lists them all, and a node that cleans up keeps 8 bytes for each object of each. */
-    private static final int MAX_SNAPSHOTS = 500;
+    public static final int MAX_SNAPSHOTS = 500;
 
     private static final long STORE_PATIENCE_MILLIS = 30_000;
     private static final long ORPHANS_EVERY_MILLIS = 5_000;

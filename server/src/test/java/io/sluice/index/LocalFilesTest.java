@@ -221,6 +221,7 @@ class LocalFilesTest {
             Files.delete(pathOf(file));
             Files.createSymbolicLink(pathOf(file), pathOf(file));
             idle.audits().forEach(audit -> audit.patrol(Duration.ZERO));
+            idle.audits().forEach(FileAudit::watch);
             assertThat(damage).isEmpty();
         }
     }

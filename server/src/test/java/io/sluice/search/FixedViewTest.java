@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -90,6 +92,24 @@ class FixedViewTest {
                         .asInt())
                 .isOne();
         rig.awaitNoOpenView();
+    }
+
+    @Test
+    void aLongScrollHasFewEnoughIdsToSendThemAll() throws IOException {
+        rig.load(IntStream.range(0, 4_200).mapToObj(n -> "{'price':" + n + "}").toArray(String[]::new));
+        List<String> seen = new ArrayList<>();
+        Set<JsonNode> scrollIds = new HashSet<>();
+        JsonNode page = client.search("scroll=1m", "{'size':1,'sort':'price'}");
+        int total = page.at("/hits/total/value").asInt();
+        while (!ids(page).isEmpty()) {
+            seen.addAll(ids(page));
+            scrollIds.add(page.path("_scroll_id"));
+            JsonNode next = after(page);
+            if (seen.size() > 4_090) assertThat(ids(after(page))).as("a retry").isEqualTo(ids(next));
+            page = next;
+        }
+        assertThat(Set.copyOf(seen)).hasSize(total).hasSameSizeAs(seen);
+        assertThat(scrollIds.size()).isEqualTo(4_096);
     }
 
     @Test

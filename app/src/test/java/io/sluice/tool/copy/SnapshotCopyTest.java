@@ -95,6 +95,16 @@ final class SnapshotCopyTest {
         assertThat(backup.keys()).doesNotContain(place.key());
     }
 
+    @Test
+    void aFullBucketTakesNoFurtherSnapshot() {
+        Holds full = Holds.NONE;
+        for (int n = 0; n < 500; n++)
+            full = full.with(new SnapshotEntry(
+                    "s" + n, "uuid" + n, entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), ""));
+        backup.set(Keys.CATALOG, CatalogObject.first(catalog(backup).with(full)).encode());
+        assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining("500 snapshots");
+    }
+
     /** As a bucket that was put back would: an empty checkpoint, in an object of the same name. */
     private void listTuesdayUnder(String key) {
         byte[] other = new Manifest(

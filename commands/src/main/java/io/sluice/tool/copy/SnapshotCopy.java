@@ -9,13 +9,16 @@ import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Extent;
 import io.sluice.format.Keys;
+import io.sluice.format.Owner;
 import io.sluice.format.Roll;
 import io.sluice.runtime.Fibers;
 import io.sluice.snapshot.PinnedShard;
 import io.sluice.snapshot.SnapshotContent;
+import io.sluice.snapshot.Snapshots;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +41,12 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         SnapshotEntry entry = firstLook("from", () -> find(name));
         SnapshotContent content = SnapshotContent.read(fibers, from, entry.uuid());
         Set<String> present = firstLook("to", () -> presentObjects(entry));
+        Vacancy vacancy = null;
+        if (present.stream().anyMatch(SnapshotCopy::isOwner)) {
+            vacancy = Vacancy.establish(fibers, to);
+            // A cluster that has just stopped may have deleted some since.
+            present.retainAll(presentObjects(entry));
+        }
         SortedMap<String, NeededParts> wanted = NeededParts.of(content.shards().toList(), fibers, from);
         Set<String> unfit = unfit(wanted.values().stream()
                 .filter(parts -> present.contains(parts.key()))
@@ -58,6 +67,7 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         fibers.map(lacking, streams, parts -> new ObjectCopy(fibers, from, to, parts).run(onBytes));
 
         to.putWhole(Keys.snapshot(entry.uuid()), BlobStore.Body.of(content.encode()));
+        if (vacancy != null) vacancy.requireUnbroken();
         list(entry, wanted.keySet());
         requirePresent(wanted.keySet());
         return new Result(lacking.size(), done.get(), wanted.size() - lacking.size(), unfit.size());
@@ -84,19 +94,30 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         throw new IllegalStateException("the state of [" + name + "] is " + entry.state() + ", so it cannot be copied");
     }
 
-    /** A cluster's cleanup could delete an object that was skipped here, so a bucket that one has used is refused. */
+    /** A cluster's cleanup could delete an object that was skipped here, so a bucket where one has had an index is refused.
+     * One that had none leaves only the tombstones of the copied shards. */
     private Set<String> presentObjects(SnapshotEntry entry) {
         List<String> keys = to.list("");
         for (String key : keys) {
             boolean copied = Keys.parseSegmentKey(key) != null
                     || key.startsWith(Keys.SNAPSHOTS)
                     || key.equals(Keys.CATALOG)
-                    || key.equals(Roll.KEY);
+                    || key.equals(Roll.KEY)
+                    || (isOwner(key) && keys.contains(Roll.KEY) && neverHadAPrimary(key));
             if (!copied) throw inUse("the object " + key);
         }
         BlobStore.Blob catalog = to.get(Keys.CATALOG);
         if (catalog != null) withSnapshot(CatalogObject.decode(catalog.bytes()).catalog(), entry, Set.of());
-        return Set.copyOf(keys);
+        return new HashSet<>(keys);
+    }
+
+    private static boolean isOwner(String key) {
+        return key.startsWith(Keys.SHARDS) && key.endsWith("/owner");
+    }
+
+    private boolean neverHadAPrimary(String ownerKey) {
+        BlobStore.Blob blob = to.get(ownerKey);
+        return blob != null && Owner.decode(blob.bytes()).equals(new Owner(1, Owner.TOMBSTONE, Owner.Base.EMPTY));
     }
 
     /** The keys of those that the other bucket does not have whole. */
@@ -189,6 +210,9 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         if (catalog.holds().lists(entry.uuid())) return catalog;
         if (catalog.holds().snapshot(entry.name()).isPresent())
             throw new IllegalStateException("the bucket to copy to has another snapshot named [" + entry.name() + "]");
+        if (catalog.holds().snapshots().size() >= Snapshots.MAX_SNAPSHOTS)
+            throw new IllegalStateException("the bucket to copy to has " + Snapshots.MAX_SNAPSHOTS
+                    + " snapshots, which is the limit. Start a cluster on it to delete some, or copy to another.");
         return catalog.with(catalog.holds().with(entry))
                 .withUnwanted(keys.stream()
                         .map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key))
@@ -199,6 +223,6 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
     private static IllegalStateException inUse(String sign) {
         return new IllegalStateException(
                 "the bucket to copy to must be empty, or hold only copied snapshots, but it has " + Text.printable(sign)
-                        + ". A bucket on which a cluster has run takes no more copies.");
+                        + ". A bucket on which a cluster has had an index takes no more copies.");
     }
 }

@@ -60,28 +60,40 @@ public final class ExportCommand implements Callable<Integer> {
                 "FILE must be an ordinary file, since the reader of a pipe would take a part for the whole");
         Path unfinished = Files.createTempFile(file.toAbsolutePath().getParent(), "sluice-export", ".part");
         unfinished.toFile().deleteOnExit();
-        try (Connection connection = Connection.open(servers);
-                Scroll scroll = new Scroll(connection.client(), index, batchSize)) {
+        try (Connection connection = Connection.open(servers)) {
             // A write that was acknowledged and not yet refreshed would be left out.
             JsonNode refreshed = connection
                     .call("POST", "/" + Connection.segment(index) + "/_refresh")
                     .path("_shards");
             if (refreshed.path("failed").asInt() > 0)
                 throw new IOException("some shards could not be refreshed: " + refreshed);
-            try (OutputStream out = open(unfinished);
+            long exported = writeAll(connection, unfinished);
+            try (FileChannel written = FileChannel.open(unfinished, StandardOpenOption.WRITE)) {
+                written.force(true);
+            }
+            Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
+            System.out.println(Text.count(exported) + " exported");
+        }
+        return 0;
+    }
+
+    /** A scroll cannot change the size of its pages, so it starts again if one is too large. */
+    private long writeAll(Connection connection, Path path) throws IOException, InterruptedException {
+        for (int pageSize = batchSize; ; pageSize = Math.ceilDiv(pageSize, 4)) {
+            try (Scroll scroll = new Scroll(connection.client(), index, pageSize);
+                    OutputStream out = open(path);
                     Progress progress = new Progress()) {
                 for (var page = scroll.next(); !page.isEmpty(); page = scroll.next()) {
                     for (Map<String, RawJson> hit : page) out.write(line(hit));
                     progress.show(scroll.given(), scroll.total(), () -> Text.count(scroll.given()) + " exported");
                 }
+                return scroll.given();
+            } catch (Scroll.PageTooLarge e) {
+                if (pageSize == 1) throw e;
+                System.err.println(
+                        "--batch " + pageSize + " is too large for these documents. Starting again with less.");
             }
-            try (FileChannel written = FileChannel.open(unfinished, StandardOpenOption.WRITE)) {
-                written.force(true);
-            }
-            Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
-            System.out.println(Text.count(scroll.given()) + " exported");
         }
-        return 0;
     }
 
     private OutputStream open(Path path) throws IOException {

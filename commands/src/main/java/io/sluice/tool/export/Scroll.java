@@ -19,6 +19,15 @@ final class Scroll implements AutoCloseable {
     private static final String KEEP_ALIVE = "10m";
     private static final int MAX_REFUSALS = 120;
 
+    /** The cluster cannot hold so many of these documents in one answer. */
+    static final class PageTooLarge extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private PageTooLarge(String reason) {
+            super(reason);
+        }
+    }
+
     private final Client client;
     private final Request opening;
     private @Nullable String id;
@@ -48,7 +57,11 @@ final class Scroll implements AutoCloseable {
     /** Each hit's members, as they were written. It is empty at the end. */
     List<Map<String, RawJson>> next() throws IOException, InterruptedException {
         Reply reply = id == null ? client.callPatiently(opening) : nextPage(id);
-        if (!reply.ok()) throw new IOException(Connection.explain(reply));
+        if (!reply.ok()) {
+            String reason = Connection.explain(reply);
+            boolean tooLarge = reply.status() == 413 || reason.contains("smaller [size]");
+            throw tooLarge ? new PageTooLarge(reason) : new IOException(reason);
+        }
         Map<String, RawJson> answer = RawJson.of(reply.body()).members(Json.AROUND_DOCUMENTS);
         Map<String, RawJson> hits = member(answer, "hits").members(Json.AROUND_DOCUMENTS);
         if (id == null) total = member(hits, "total").tree().path("value").asLong();

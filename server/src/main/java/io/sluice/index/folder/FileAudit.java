@@ -66,6 +66,12 @@ public final class FileAudit {
         for (WholeFile file : folder.wholeFiles()) {
             try {
                 check.accept(file);
+            } catch (NoSuchFileException e) {
+                reportDamage(file, e);
+            } catch (FileSystemException e) {
+                // It could not be opened, as when the process has no descriptor left. That says nothing of its bytes.
+                LOG.debug("cannot check {} now", file.path, e);
+                file.needsChecksum = true;
             } catch (IOException e) {
                 reportDamage(file, e);
             } catch (RuntimeException e) {
@@ -75,17 +81,7 @@ public final class FileAudit {
     }
 
     private static void verifyOnDisk(WholeFile file, Duration pause) throws IOException {
-        try {
-            verify(
-                    file,
-                    () -> WholeFile.matchesOnDisk(file.path, file.file, _ -> LockSupport.parkNanos(pause.toNanos())));
-        } catch (NoSuchFileException e) {
-            throw e;
-        } catch (FileSystemException e) {
-            // It could not be opened, as when the process has no descriptor left. That says nothing of its bytes.
-            LOG.debug("cannot check {} now", file.path, e);
-            file.needsChecksum = true;
-        }
+        verify(file, () -> WholeFile.matchesOnDisk(file.path, file.file, _ -> LockSupport.parkNanos(pause.toNanos())));
     }
 
     /** Checks a file now, and throws if it is damaged. */

@@ -13,7 +13,11 @@ final class ScrollPosition {
     /** More than any client retries. A program that keeps sending one id must not loop for ever. */
     private static final int MAX_REPEATS = 10;
 
-    private long pages = 1;
+    /** Spring Data keeps each distinct id and sends them all to clear the scroll, so the numbers come round again. */
+    private static final long LAST_NUMBER = 4_096;
+
+    private long latest = 1;
+    private long previous = -1;
     private int repeats;
     private boolean secondHasLeft;
     private @Nullable Hit endOfLatest;
@@ -23,21 +27,26 @@ final class ScrollPosition {
         this.endOfLatest = endOfFirst;
     }
 
+    /** The number of the page after that one. Only the first page is number 1. */
+    static long after(long page) {
+        return page == LAST_NUMBER ? 2 : page + 1;
+    }
+
     /**
      * The last hit of that page, or a 404 if its successor cannot be made. The first id is good only until the second page
      * has left for its client: some programs send it for every page, and nothing tells their request for the third from a retry.
      */
     @Nullable
     Hit endOf(long page) {
-        if (page == pages) return endOfLatest;
-        if (page == pages - 1 && (page > 1 || !secondHasLeft) && repeats < MAX_REPEATS) return endOfPrevious;
+        if (page == latest) return endOfLatest;
+        if (page == previous && (page > 1 || !secondHasLeft) && repeats < MAX_REPEATS) return endOfPrevious;
         throw usedUp();
     }
 
     /** Lets the second page leave for its client, or throws a 404 if it has before. An empty one may leave any number of times. */
     void releaseSecond() {
         if (secondHasLeft) throw usedUp();
-        secondHasLeft = pages > 1;
+        secondHasLeft = latest > 1;
     }
 
     private static SluiceException usedUp() {
@@ -50,13 +59,14 @@ final class ScrollPosition {
 
     /** Notes that the page after that one was made, and ends with that hit. */
     void madeAfter(long page, Hit end) {
-        if (page < pages) {
+        if (page != latest) {
             repeats++;
             return;
         }
         endOfPrevious = endOfLatest;
         endOfLatest = end;
         repeats = 0;
-        pages++;
+        previous = latest;
+        latest = after(latest);
     }
 }
