@@ -73,6 +73,16 @@ final class AliasChangesTest {
     }
 
     @Test
+    void aRepeatedRemovalThatNeedNotFindItsAliasNarrowsItsIndex() {
+        byte[] body = """
+            {"actions": [{"remove": {"index": "items", "alias": "shop", "must_exist": false}}]}""".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(narrowed(AliasChanges.parse((ObjectNode) Json.parse(body), WildcardDeletes.REFUSED), plain))
+                .map(IndexMetadata::name)
+                .containsExactly("items");
+    }
+
+    @Test
     void anAliasThatTakesNoWritesNarrowsItsIndexWhenItsFilterChanges() {
         Catalog before = plain.with(plain.indices()
                 .get("items")
