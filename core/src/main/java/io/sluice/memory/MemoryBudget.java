@@ -55,12 +55,15 @@ public final class MemoryBudget {
         return limitBytes / 16 * sixteenths;
     }
 
-    boolean tryTake(long bytes, long ceiling) {
-        for (long used = usedBytes.get(); bytes <= ceiling - used; used = usedBytes.get()) {
-            if (usedBytes.compareAndSet(used, used + bytes)) return true;
+    /** @param forfeit what is given back if there is no room, in the same step */
+    boolean tryTake(long bytes, long ceiling, long forfeit) {
+        while (true) {
+            long used = usedBytes.get();
+            boolean fits = bytes <= ceiling - used;
+            if (!usedBytes.compareAndSet(used, fits ? used + bytes : used - forfeit)) continue;
+            if (!fits) refusals.increment();
+            return fits;
         }
-        refusals.increment();
-        return false;
     }
 
     void change(long bytes) {

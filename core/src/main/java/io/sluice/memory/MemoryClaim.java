@@ -25,16 +25,20 @@ public final class MemoryClaim implements AutoCloseable {
         return MemoryBudget.UNLIMITED.open();
     }
 
-    /** Throws a 429 if there is no room now, or a 413 if there never will be. */
+    /**
+     * Throws a 429 if there is no room now, or a 413 if there never will be. A request that is still arriving then loses all that
+     * it holds at once, or bodies that fill the budget together could each be refused before any had let go.
+     */
     public synchronized void add(long more) {
-        if (tryAdd(more)) return;
+        long needed = bytes + more - spareBytes;
+        if (tryAdd(more, arriving ? bytes : 0)) return;
         // A node is never quite idle, so a request that has nearly all of the budget to itself would do no better next
         // time.
         boolean alone = !arriving
                 && holders > 0
                 && budget.usedBytes() - bytes < budget.limitBytes() / 16
                 && bytes > budget.limitBytes() / 2;
-        throw refusalOf(alone ? Long.MAX_VALUE : bytes + more - spareBytes);
+        throw refusalOf(alone ? Long.MAX_VALUE : needed);
     }
 
     /** The error for work that needs that much in all, and found no room. */
@@ -49,9 +53,17 @@ public final class MemoryClaim implements AutoCloseable {
     }
 
     public synchronized boolean tryAdd(long more) {
+        return tryAdd(more, 0);
+    }
+
+    private boolean tryAdd(long more, long forfeit) {
         long fresh = more - spareBytes;
-        if (holders == 0 || (fresh > 0 && !budget.tryTake(fresh, budget.ceiling(bytes + fresh, arriving))))
+        if (holders == 0) return false;
+        if (fresh > 0 && !budget.tryTake(fresh, budget.ceiling(bytes + fresh, arriving), forfeit)) {
+            bytes -= forfeit;
+            spareBytes = Math.min(spareBytes, bytes);
             return false;
+        }
         bytes += Math.max(0, fresh);
         spareBytes = Math.max(0, -fresh);
         return true;

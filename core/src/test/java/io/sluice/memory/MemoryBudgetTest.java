@@ -27,6 +27,18 @@ final class MemoryBudgetTest {
     }
 
     @Test
+    void ofBodiesThatFillTheBudgetTogetherOneGoesOn() {
+        MemoryClaim first = budget.openForArrival();
+        MemoryClaim second = budget.openForArrival();
+        first.add(4 * MB);
+        second.add(5 * MB);
+        assertThat(statusOf(() -> first.add(MB))).isEqualTo(429);
+        second.add(MB);
+        first.close();
+        assertThat(budget.usedBytes()).isEqualTo(6 * MB);
+    }
+
+    @Test
     void onlyARequestThatCouldEverFitIsToldToComeAgain() {
         budget.open().add(10 * MB);
         assertThat(statusOf(() -> budget.open().add(5 * MB))).isEqualTo(429);
