@@ -35,7 +35,7 @@ With eight clients opening about 1,000 connections a second on two cores:
 | Before that, bind the socket to an interface that does not exist, so that the kernel refuses new connections and keeps its queue | 0 | No: it needs a Linux system call and two private methods of the JDK |
 | Drop new SYNs with a socket filter | Not tried | Each dropped client would wait a second to hear that it is refused |
 
-What is left depends on the rate of new connections: a burst of 2,000 a second, aimed at the closing of a node on busy cores, met 307 resets in 7 stops.
+What is left depends on the rate of new connections: a burst of 2,000 a second, aimed at the closing of a node on busy cores, met 307 resets in 7 stops. The third row was [built later](bugs/restart-resets-connections.md).
 
 The larger fault was elsewhere. `/_ready` had said 503 for only 0.3 s when the port closed, which no load balancer would see. It now says so for 5 s. We meant to skip
 that wait on a node that nobody had asked, but the launcher asks every node, so it is a plain option, and a local cluster sets it to zero.

@@ -1,0 +1,35 @@
+"""Under a cap far below the need, a replica's reads of the head compete with the log and the packs. Its proof lapses,
+and it refuses searches, though the cap would have room for the proofs alone.
+"""
+
+import threading
+import time
+
+from harness import CONTROL, QUICK, Cluster, verdict
+
+with Cluster("--nodes", 4, *QUICK) as c:
+    c.ok("PUT", "/items", {"settings": {"number_of_replicas": 3}})
+    c.ok("PUT", "/items/_doc/1", {})
+    c.green()
+    replicas = c.holders("items", kind="r")
+
+    def write():
+        while True:
+            c.call("PUT", "/items/_doc/1", {}, node=replicas[0])
+            time.sleep(0.1)
+
+    threading.Thread(target=write, daemon=True).start()
+    if not CONTROL:
+        c.faults({"rps": 3})
+    statuses = []
+    end = time.monotonic() + 45
+    while time.monotonic() < end:
+        for node in replicas:
+            path = "/items/_search?preference=_only_local"
+            statuses.append(c.call("GET", path, node=node)[0])
+        time.sleep(0.2)
+    refused = len(statuses) - statuses.count(200)
+    verdict(
+        not refused,
+        f"expected the replicas to keep serving, and {refused} of {len(statuses)} searches were refused",
+    )
