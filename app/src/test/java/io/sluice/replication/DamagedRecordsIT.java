@@ -3,9 +3,12 @@ package io.sluice.replication;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.TestSettings;
+import io.sluice.catalog.Definition;
+import io.sluice.format.Envelope;
 import io.sluice.format.Keys;
 import io.sluice.launch.TestCluster;
 import java.net.URI;
@@ -68,6 +71,33 @@ final class DamagedRecordsIT {
         cluster.call("POST", "/_snapshot/bucket/before/_restore?wait_for_completion=true", "{\"indices\": \"hit\"}")
                 .ok();
         cluster.get("/hit/_doc/1").ok();
+        cluster.awaitGreen();
+    }
+
+    @Test
+    void healthNamesADefinitionThatIsWholeButDoesNotCompile() {
+        cluster.call("PUT", "/hit/_mapping", "{\"properties\": {\"n\": {\"type\": \"long\"}}}")
+                .ok();
+        cluster.kill(NODE);
+        for (String key : keys(Keys.DEFINITIONS)) {
+            Definition old = Definition.decode(store.get(key).join().bytes());
+            overwrite(
+                    key,
+                    Envelope.DEFINITION.wrap(out -> out.number(old.id().version())
+                            .fixedLong(old.id().tag())
+                            .optional(
+                                    old,
+                                    (_, _) -> out.string(old.settings().toString())
+                                            .string(old.mappings().toString().replace("long", "unheard_of")))));
+        }
+        cluster.start(NODE);
+        assertThat(cluster.call("PUT", "/hit/_doc/2?timeout=1s", "{}").status()).isGreaterThanOrEqualTo(400);
+        eventually(() -> {
+            JsonNode health = cluster.get("/_cluster/health").ok();
+            assertThat(health.path("status").asText()).isNotEqualTo("green");
+            assertThat(health.path("problems").toString()).contains("[hit]", "unheard_of");
+        });
+        cluster.call("DELETE", "/hit", "").ok();
         cluster.awaitGreen();
     }
 

@@ -198,7 +198,7 @@ final class SnapshotsIT {
     @Nested
     final class ToAnotherBucket {
         @RegisterExtension
-        final TestCluster other = new TestCluster("--nodes=1");
+        final TestCluster other = new TestCluster("--nodes=1", "--node-arg=--cleanup-grace=1s");
 
         @Test
         void aCopyResumesAndANewClusterRestoresIt() {

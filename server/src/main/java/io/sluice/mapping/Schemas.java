@@ -6,10 +6,12 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
 import io.sluice.mapping.field.IndexRules;
 import java.lang.ref.SoftReference;
 import java.util.AbstractList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +28,8 @@ public final class Schemas {
 
     private record Compiled(Definition definition, Schema schema) {}
 
+    private record Refused(Definition.Id id, String reason) {}
+
     private final Supplier<Catalog> catalog;
     private final FieldsInUse inUse;
     /** Those of hundreds of wide indices must give way when the heap runs short. */
@@ -37,6 +41,8 @@ public final class Schemas {
             .weakKeys()
             .softValues()
             .build();
+
+    private final ConcurrentMap<String, Refused> refusedByUuid = new ConcurrentHashMap<>();
 
     public Schemas(CatalogService catalog) {
         this(catalog::current, Runtime.getRuntime().maxMemory());
@@ -104,11 +110,36 @@ public final class Schemas {
         AtomicReference<Schema> found = new AtomicReference<>();
         byUuid.compute(indexUuid, (_, reference) -> {
             Compiled old = ifKept(reference);
-            Compiled next = old != null && old.definition().equals(definition) ? old : compile(definition, old);
+            Compiled next = old != null && old.definition().equals(definition) ? old : compileStored(index, old);
             found.set(next.schema());
             return new SoftReference<>(next);
         });
         return Objects.requireNonNull(found.get());
+    }
+
+    /** The indices whose present definitions this node has failed to compile, each with the reason. */
+    public Map<IndexMetadata, String> refused() {
+        Catalog current = catalog.get();
+        Map<IndexMetadata, String> reasons = new LinkedHashMap<>();
+        refusedByUuid.forEach((uuid, refused) -> {
+            IndexMetadata index = current.byUuid(uuid);
+            if (index != null && index.definition().id().equals(refused.id())) reasons.put(index, refused.reason());
+            else refusedByUuid.remove(uuid, refused);
+        });
+        return reasons;
+    }
+
+    /** It compiled when it was stored, so a refusal now is no client's mistake, and an operator must hear of it. */
+    private Compiled compileStored(IndexMetadata index, @Nullable Compiled other) {
+        try {
+            Compiled compiled = compile(index.definition(), other);
+            refusedByUuid.remove(index.uuid());
+            return compiled;
+        } catch (SluiceException e) {
+            if (e.status() == 400)
+                refusedByUuid.put(index.uuid(), new Refused(index.definition().id(), String.valueOf(e.getMessage())));
+            throw e;
+        }
     }
 
     private static @Nullable Compiled ifKept(@Nullable SoftReference<Compiled> reference) {

@@ -153,11 +153,12 @@ final class Node {
                 transport,
                 this::audience,
                 new Retirement(fibers, bucket, this::witnessedSlots)::retire);
+        Schemas schemas = new Schemas(catalog);
         StatusBoard status = new StatusBoard(
                 fibers,
                 bucket,
                 disk,
-                new Problems(bucket.health(), resources.room(), resources.segmentMemory(), catalog));
+                new Problems(bucket.health(), resources.room(), resources.segmentMemory(), catalog, schemas));
         cluster = new ClusterNode(
                 settings,
                 transport,
@@ -170,7 +171,6 @@ final class Node {
         catalog.standOn(standing);
         RollCall roll = new RollCall(fibers, bucket);
         CompletableFuture<Void> predecessorGone = fibers.run(() -> roll.outlastPredecessor(cluster.self()));
-        Schemas schemas = new Schemas(catalog);
         Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), memory);
         LuceneHost host = new LuceneHost(disk, resources, catalog, primaries, this::onDamage);
         NodeContext context = new NodeContext(

@@ -10,6 +10,7 @@ import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.reader.SegmentMemory;
+import io.sluice.mapping.Schemas;
 import io.sluice.replication.Replication;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /** Gathers what keeps this node from part of its work, for health to show. For fibers only. */
-record Problems(StoreHealth store, DiskRoom room, SegmentMemory segments, CatalogService catalogs) {
+record Problems(StoreHealth store, DiskRoom room, SegmentMemory segments, CatalogService catalogs, Schemas schemas) {
     /** Cleanup alone needs the others. */
     private static final Set<Errand.Verb> FOR_FILES = EnumSet.of(Errand.Verb.GET, Errand.Verb.PUT, Errand.Verb.UPLOAD);
 
@@ -36,6 +37,12 @@ record Problems(StoreHealth store, DiskRoom room, SegmentMemory segments, Catalo
                 .forEach((verb, reason) -> problems.add(new Problem(reason, stopsWrites, FOR_FILES.contains(verb))));
         store.damage().forEach(cause -> problems.add(new Problem(cause, false, false)));
         catalogs.current().damage().forEach(cause -> problems.add(new Problem(cause, false, false)));
+        schemas.refused()
+                .forEach((index, reason) -> problems.add(new Problem(
+                        "this release cannot use the settings and mapping of [" + index.name() + "]: " + reason,
+                        false,
+                        false,
+                        index.shardIds())));
         String writeRefusal = replication.writeRefusal();
         if (writeRefusal != null) problems.add(new Problem(writeRefusal, false, false));
         String noRoom = room.problem();

@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int loans) {
 
     /** One node's status, by shard. */
-    record NodeShards(Map<ShardId, CopyStatus> copies, Map<ShardId, PrimaryStatus> primaries) {
+    record NodeShards(
+            Map<ShardId, CopyStatus> copies, Map<ShardId, PrimaryStatus> primaries, List<NodeStatus.Problem> problems) {
         static NodeShards of(NodeStatus status) {
             return new NodeShards(
                     status.copies().stream().collect(Collectors.toMap(CopyStatus::shard, copy -> copy)),
                     status.primaries().stream()
-                            .collect(Collectors.toMap(PrimaryStatus::shard, primary -> primary, (_, later) -> later)));
+                            .collect(Collectors.toMap(PrimaryStatus::shard, primary -> primary, (_, later) -> later)),
+                    status.problems());
         }
     }
 
@@ -74,7 +76,7 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int
                     false,
                     Copy.State.UNASSIGNED,
                     null,
-                    node == null ? "no node to hold it" : node + " does not answer",
+                    node == null ? whyUnplaced(index.shard(number), nodes) : node + " does not answer",
                     null);
         }
         CopyStatus status = answer.copies().get(index.shard(number));
@@ -94,6 +96,16 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int
                 node,
                 reason,
                 status);
+    }
+
+    /** A shard that fails everywhere is on no node between its attempts. */
+    private static String whyUnplaced(ShardId shard, Map<String, NodeShards> nodes) {
+        return nodes.values().stream()
+                .flatMap(node -> node.problems().stream())
+                .filter(problem -> problem.withoutPrimary().contains(shard))
+                .map(NodeStatus.Problem::reason)
+                .findFirst()
+                .orElse("no node to hold it");
     }
 
     private static Copy asPrimary(Copy copy, @Nullable PrimaryStatus writer, boolean handOver) {
