@@ -120,7 +120,7 @@ final class Searcher {
         Answer opened =
                 nodes.get().send("POST", "/" + all.getFirst().index() + "/_search/point_in_time?keep_alive=20s", "");
         if (!opened.ok()) {
-            noteLostView();
+            if (mayHaveOpened(opened)) noteLostView();
             return;
         }
         String id = opened.body().required("pit_id").asText();
@@ -162,8 +162,18 @@ final class Searcher {
             if (page.ok()) scroll.set("scroll_id", page.body().required("_scroll_id"));
             return page;
         });
-        Answer last = first.ok() ? nodes.get().send("DELETE", "/_search/scroll", scroll.toString()) : first;
-        if (last.body().path("num_freed").asInt() == 0) noteLostView();
+        boolean freed = first.ok()
+                && nodes.get()
+                                .send("DELETE", "/_search/scroll", scroll.toString())
+                                .body()
+                                .path("num_freed")
+                                .asInt()
+                        > 0;
+        if (!freed && mayHaveOpened(first)) noteLostView();
+    }
+
+    private static boolean mayHaveOpened(Answer opening) {
+        return opening.call().status() != Event.NOT_SENT && opening.call().status() / 100 != 4;
     }
 
     private void noteLostView() {
