@@ -18,8 +18,8 @@ does. We read the code for the first and simulated the second. The present figur
 `ControllerDrill` gave the evidence for the third and fifth. On starved cores the old code did not settle even at 48 nodes: one
 controller after another heard too few nodes in its first 6 s and resigned. The new code, run beside it, took office once. At 300
 the old code ran the drill out of file descriptors. Our first drill failed with the new code too, which took 147 live nodes for
-dead: the coordinator shared the nodes' process, and 300 sessions with TLS reconnected at once. The drill's coordinator now has no TLS, so
-that storm is untested.
+dead: the coordinator shared the nodes' process, and 300 sessions with TLS reconnected at once. The drill's coordinator then ran without TLS. It
+[has it again](bugs/checks-weaker-than-promises.md), in a process of its own.
 
 We considered a call that each node holds open until it has news, in place of its nudges. It would save the controller 300 incoming
 handshakes, but a connection with a call outstanding sends pulses, which would cost more than the probes that it saved.

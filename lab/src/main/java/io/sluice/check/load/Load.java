@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -78,15 +79,18 @@ public final class Load {
                 .map(_ -> new Semaphore(REQUESTS_IN_FLIGHT_PER_NODE))
                 .toList();
         if (changesCatalog) startStories(new SplittableRandom(~seed));
+        // One that a late fault kept from being closed would put off the timing of cleanup.
+        long lastViewDue = duration.toNanos() - Math.min(duration.toNanos() / 4, TimeUnit.MINUTES.toNanos(1));
         long start = System.nanoTime();
         for (long due = 0; due < duration.toNanos(); due += 1_000_000_000L / requestsPerSecond) {
             Thread.sleep(Duration.ofNanos(start + due - System.nanoTime()));
             int node = random.nextInt(nodes.size());
             SplittableRandom own = random.split();
+            boolean mayOpenView = due < lastViewDue;
             if (!room.get(node).tryAcquire()) continue;
             requests.execute(() -> {
                 try {
-                    traffic.sendOne(nodes.get(node), own);
+                    traffic.sendOne(nodes.get(node), own, mayOpenView);
                 } catch (RuntimeException e) {
                     failure.compareAndSet(null, e);
                 } finally {

@@ -52,7 +52,7 @@ final class Traffic {
         return change(shard, id, Action.INDEX, null);
     }
 
-    void sendOne(Http node, RandomGenerator random) {
+    void sendOne(Http node, RandomGenerator random, boolean mayOpenView) {
         int draw = random.nextInt(2000);
         String refresh = random.nextInt(20) > 0 ? "false" : random.nextInt(8) > 0 ? "wait_for" : "true";
         Shard shard = any(busy, random);
@@ -73,13 +73,13 @@ final class Traffic {
             client.write(node, anyChange(random), refresh);
         } else if (draw < 900) {
             client.get(node, shard, any(IDS, random));
-        } else if (draw < 905) {
+        } else if (draw < 905 && mayOpenView) {
             searcher.searchLater(
                     () -> any(nodes, random),
                     busy,
                     Duration.ofMillis(random.nextInt(LONGEST_HOLD_MILLIS)),
                     question(random));
-        } else if (draw < 915) {
+        } else if (draw < 915 && mayOpenView) {
             searcher.scroll(
                     () -> any(nodes, random),
                     busy,

@@ -33,6 +33,7 @@ public final class ControllerDrill {
     private final Set<String> convicted = ConcurrentHashMap.newKeySet();
     private final AtomicLong layouts = new AtomicLong();
     private Process controller;
+    private Process coordinator;
 
     private ControllerDrill(DrillNode.Site site, int size) {
         this.site = site;
@@ -43,8 +44,7 @@ public final class ControllerDrill {
         Path directory = Path.of(arguments[0]);
         int port = Integer.parseInt(arguments[1]);
         Security security = SecurityFiles.generate(directory.resolve("security"), List.of());
-        spawn(Coordinator.class, security, "" + port);
-        Thread.sleep(5_000);
+
         var drill =
                 new ControllerDrill(new DrillNode.Site(security, "127.0.0.1:" + port), Integer.parseInt(arguments[2]));
         int status = 0;
@@ -58,6 +58,8 @@ public final class ControllerDrill {
     }
 
     private void run(int shards) throws Exception {
+        startCoordinator();
+        Thread.sleep(5_000);
         // The election is a queue, so the measured node is second in it. With the last name, it is no group's writer.
         DrillNode first = new DrillNode(site, size, size);
         controller = spawn(Measured.class, site.security(), site.coordinator(), "" + size, "" + shards);
@@ -78,8 +80,7 @@ public final class ControllerDrill {
             await(() -> nodes.stream()
                     .allMatch(node -> node.cluster.layout().controller().equals(measured)));
         });
-        System.out.println("live nodes taken for dead: " + convicted.size());
-        if (!convicted.isEmpty()) throw new IllegalStateException("no live node should be");
+        requireNoneConvicted();
         // Past the removal of the first controller's node, and most of the compiling.
         Thread.sleep(65_000);
         measure("no fault", () -> {});
@@ -94,6 +95,27 @@ public final class ControllerDrill {
                 () -> kill(nodes.stream()
                         .filter(node -> layout().nodes().get(node.name).zone().equals("zone-1"))
                         .toList()));
+
+        // Every session connects again at once. It comes last, since another node may then take office.
+        List<String> live =
+                nodes.stream().map(node -> node.name).filter(layout()::isAlive).toList();
+        convicted.clear();
+        coordinator.destroyForcibly().waitFor();
+        startCoordinator();
+        Thread.sleep(2 * WINDOW_MILLIS);
+        System.out.print("after a restart of the coordinator, ");
+        convicted.retainAll(live);
+        requireNoneConvicted();
+    }
+
+    private void startCoordinator() throws IOException {
+        coordinator =
+                spawn(Coordinator.class, site.security(), site.coordinator().split(":", -1)[1]);
+    }
+
+    private void requireNoneConvicted() {
+        System.out.println("live nodes taken for dead: " + convicted.size());
+        if (!convicted.isEmpty()) throw new IllegalStateException("no live node should be");
     }
 
     /** Its first argument is the security folder, beside which it has its log. */
