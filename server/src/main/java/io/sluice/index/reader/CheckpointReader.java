@@ -39,10 +39,10 @@ public final class CheckpointReader extends DirectoryReader {
         Runnable unpinFiles = folder.pinWhole(snapshot.files());
         List<LiveSegment> segments = new ArrayList<>();
         try {
-            for (ReaderState.Segment state :
-                    ReaderState.decode(snapshot.readerState()).segments()) {
-                segments.add(LiveSegment.open(state, reusable.get(state.name()), cores));
-            }
+            List<ReaderState.Segment> states = ReaderState.decode(snapshot.readerState()).segments();
+            boolean merged = states.size() < reusable.size();
+            for (ReaderState.Segment state : states)
+                segments.add(LiveSegment.open(state, reusable.get(state.name()), cores, merged));
             return new CheckpointReader(cores.directory(), segments, unpinFiles);
         } catch (IOException | RuntimeException e) {
             release(segments, unpinFiles);

@@ -38,13 +38,14 @@ public final class LiveSegment extends AmendedReader {
     }
 
     /** Returns a new reference, to {@code previous} itself if nothing has happened to the segment since. */
-    static LiveSegment open(ReaderState.Segment state, @Nullable LiveSegment previous, SegmentCores cores)
+    static LiveSegment open(ReaderState.Segment state, @Nullable LiveSegment previous, SegmentCores cores, boolean merged)
             throws IOException {
+        if (previous != null && cores.prefersOtherThan(previous.core)) return open(state, null, cores, true);
         if (previous != null && previous.state.samePosition(state)) {
             previous.incRef();
             return previous;
         }
-        SegmentReader core = previous == null ? cores.acquire(state.name()) : previous.shareCore();
+        SegmentReader core = previous == null ? cores.acquire(state.name(), merged) : previous.shareCore();
         try {
             Position from = previous != null
                     ? previous.position

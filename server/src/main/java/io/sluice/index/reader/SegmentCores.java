@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfo;
@@ -27,7 +28,7 @@ public final class SegmentCores {
     private final Directory directory;
     private final ShardFolder folder;
     private final SegmentMemory.Share memory;
-    private final Map<String, SegmentReader> known = new HashMap<>();
+    private final Map<String, SegmentReader> known = new ConcurrentHashMap<>();
     private final Map<String, SegmentReader> warmed = new HashMap<>();
     private boolean closed;
 
@@ -51,15 +52,19 @@ public final class SegmentCores {
         return directory;
     }
 
-    /** The caller gives the reference back with {@code decRef}. */
-    SegmentReader acquire(String segment) throws IOException {
+    /**
+     * The caller gives the reference back with {@code decRef}.
+     *
+     * @param merged whether it takes the place of several, and so is opened on a crowded node too
+     */
+    SegmentReader acquire(String segment, boolean merged) throws IOException {
         SegmentReader shared = tryShare(segment);
         if (shared != null) return shared;
-        memory.requireRoomToOpen();
         SegmentInfos alone = new SegmentInfos(ReaderState.LUCENE_MAJOR);
         alone.add(new SegmentCommitInfo(readInfo(directory, segment), 0, 0, -1, -1, -1, null));
         try (DirectoryReader parent = StandardDirectoryReader.open(directory, alone, List.of(), null, null)) {
             SegmentReader opened = (SegmentReader) parent.leaves().getFirst().reader();
+            memory.admit(opened, merged);
             opened.incRef();
             offer(List.of(opened));
             return opened;
@@ -71,12 +76,30 @@ public final class SegmentCores {
         return reader != null && reader.tryIncRef() ? reader : null;
     }
 
+    /**
+     * Whether a copy should give up its reader of a segment for the one that a new primary's writer has opened beside it. That halves
+     * the heap that the segment takes, and loses what searches have cached of it, so only a crowded node does it.
+     */
+    boolean prefersOtherThan(SegmentReader core) {
+        if (memory.pressure() == SegmentMemory.Pressure.NONE) return false;
+        SegmentReader latest = known.get(core.getSegmentName());
+        return latest != null && !shareCore(latest, core);
+    }
+
+    private static boolean shareCore(SegmentReader one, SegmentReader other) {
+        return one.getCoreCacheHelper().getKey().equals(other.getCoreCacheHelper().getKey());
+    }
+
     /** Lets others share these readers for as long as they stay open. */
     public synchronized void offer(List<SegmentReader> readers) {
-        known.values().removeIf(reader -> reader.getRefCount() == 0);
         for (SegmentReader reader : readers) {
-            known.putIfAbsent(reader.getSegmentName(), reader);
             memory.count(reader);
+            String name = reader.getSegmentName();
+            SegmentReader old = known.get(name);
+            if (old != null && old.getRefCount() > 0 && shareCore(old, reader)) continue;
+            known.put(name, reader);
+            // A closed reader takes as much heap as an open one, and is no longer counted.
+            reader.getReaderCacheHelper().addClosedListener(_ -> known.remove(name, reader));
         }
     }
 
@@ -87,7 +110,7 @@ public final class SegmentCores {
 
     public void warm(String segment) throws IOException {
         pageIn(segment);
-        SegmentReader reader = acquire(segment);
+        SegmentReader reader = acquire(segment, true);
         if (!holdWarm(segment, reader)) reader.decRef();
     }
 

@@ -1,18 +1,20 @@
 package io.sluice.index.reader;
 
 import io.sluice.error.SluiceException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.SegmentReader;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that a node's open segments take. Each keeps some for every field that it has, however few its documents, so many shards
  * of a wide index can fill the heap with little data. As it fills, small segments are merged sooner, then writes are held back,
- * and at last no more segments are opened. Thread-safe.
+ * and at last no more segments are opened. A segment counts from its first write, since it cannot be refused after that. Thread-safe.
  */
 public final class SegmentMemory {
     private static final int BYTES_FOR_A_SEGMENT = 4 << 10;
@@ -22,6 +24,7 @@ public final class SegmentMemory {
 
     private final long heapBytes;
     private final AtomicLong bytes = new AtomicLong();
+    private final AtomicLong unflushedBytes = new AtomicLong();
 
     public enum Pressure {
         NONE,
@@ -35,7 +38,8 @@ public final class SegmentMemory {
 
     private Pressure pressure() {
         long used = bytes.get();
-        return used > heapBytes / 4 ? Pressure.FULL : used > heapBytes / 8 ? Pressure.CROWDED : Pressure.NONE;
+        if (used > heapBytes / 4 || used + unflushedBytes.get() > heapBytes / 16 * 5) return Pressure.FULL;
+        return used > heapBytes / 8 ? Pressure.CROWDED : Pressure.NONE;
     }
 
     /** Why writes are held back, if they are. */
@@ -44,7 +48,7 @@ public final class SegmentMemory {
     }
 
     private String described(String outcome) {
-        return "open segments take " + (bytes.get() >> 20) + " of this node's " + (heapBytes >> 20) + " MB of heap, so "
+        return "open segments take " + ((bytes.get() + unflushedBytes.get()) >> 20) + " of this node's " + (heapBytes >> 20) + " MB of heap, so "
                 + outcome + ". If that lasts, it needs a larger heap, or fewer shards or fields";
     }
 
@@ -58,19 +62,42 @@ public final class SegmentMemory {
             return own.get() < SLIGHT_BYTES ? Pressure.NONE : SegmentMemory.this.pressure();
         }
 
-        /** Throws a 429 if there is none. */
-        public void requireRoomToWrite() {
-            if (pressure() == Pressure.FULL) throw SluiceException.rejected(described("writes wait for merges"));
+        /** Throws a 429 if there is none for a segment that may get that many fields. */
+        public void requireRoomToWrite(int fields) {
+            boolean slight = own.get() < SLIGHT_BYTES && (long) fields * BYTES_FOR_A_FIELD < SLIGHT_BYTES;
+            if (!slight && SegmentMemory.this.pressure() == Pressure.FULL)
+                throw SluiceException.rejected(described("writes wait for merges"));
         }
 
-        /** A copy that cannot open fails alone, where an exhausted heap would end the node, and again at each start. */
-        void requireRoomToOpen() {
-            if (bytes.get() > heapBytes / 2 && own.get() >= SLIGHT_BYTES)
+        /**
+         * Counts a segment that has just been opened, and throws if it must be closed again. Its copy then fails alone, where an
+         * exhausted heap would end the node, and again at each start.
+         *
+         * @param merged whether it takes the place of several, which are let go only once it is open
+         */
+        void admit(SegmentReader segment, boolean merged) {
+            long others = bytes.get();
+            count(segment);
+            if (own.get() >= SLIGHT_BYTES) requireRoom(others, heapBytes / 16 * (merged ? 9 : 8));
+        }
+
+        /** As {@link #admit}, for a new primary: it opens its segments anew, and may not refuse the writes of its log. */
+        public void requireRoomFor(Unflushed replayed) {
+            if (own.get() + replayed.size() >= SLIGHT_BYTES)
+                requireRoom(bytes.get() + unflushedBytes.get(), heapBytes / 16 * 9);
+        }
+
+        private void requireRoom(long used, long limit) {
+            if (used > limit)
                 throw new SluiceException(503, "unavailable_shards_exception", described("no more are opened"));
         }
 
+        public Unflushed nextSegment() {
+            return new Unflushed();
+        }
+
         /** Counts an open segment, once, until its last reader is closed. */
-        void count(SegmentReader segment) {
+        public void count(SegmentReader segment) {
             IndexReader.CacheHelper core = segment.getCoreCacheHelper();
             if (!counted.add(core.getKey())) return;
             long size = bytesOf(segment);
@@ -87,9 +114,44 @@ public final class SegmentMemory {
         }
     }
 
+    /** What the documents in a writer's buffer will take once they are a segment. */
+    public final class Unflushed implements AutoCloseable {
+        private final Set<String> names = ConcurrentHashMap.newKeySet();
+        private long size;
+        private boolean closed;
+
+        private Unflushed() {}
+
+        public void add(List<? extends IndexableField> fields) {
+            for (IndexableField field : fields) {
+                if (!names.contains(field.name())) addNew(field.name());
+            }
+        }
+
+        private synchronized void addNew(String name) {
+            if (closed || !names.add(name)) return;
+            size += bytesOfField(name);
+            unflushedBytes.addAndGet(bytesOfField(name));
+        }
+
+        private synchronized long size() {
+            return size;
+        }
+
+        @Override
+        public synchronized void close() {
+            if (!closed) unflushedBytes.addAndGet(-size);
+            closed = true;
+        }
+    }
+
+    private static long bytesOfField(String name) {
+        return BYTES_FOR_A_FIELD + name.length();
+    }
+
     private static long bytesOf(SegmentReader segment) {
         long size = BYTES_FOR_A_SEGMENT;
-        for (FieldInfo field : segment.getFieldInfos()) size += BYTES_FOR_A_FIELD + field.name.length();
+        for (FieldInfo field : segment.getFieldInfos()) size += bytesOfField(field.name);
         return size;
     }
 }

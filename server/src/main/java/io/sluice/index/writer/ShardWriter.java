@@ -41,6 +41,7 @@ public final class ShardWriter implements Closeable {
     private final IndexWriter writer;
     private final IdLookups lookups = new IdLookups();
     private DirectoryReader reader;
+    private volatile SegmentMemory.Unflushed unflushed;
 
     private boolean closed;
 
@@ -66,6 +67,7 @@ public final class ShardWriter implements Closeable {
     public ShardWriter(long term, CheckpointReader base, Analyzer analyzer, PrimaryLink link, Home home)
             throws IOException {
         this.cores = home.cores();
+        this.unflushed = cores.memory().nextSegment();
         this.directory = new WriterDirectory(home.folder());
         this.captures = new Captures(home.folder(), directory, term, base.segments());
         this.markerFiles = new MarkerFiles(directory, term);
@@ -81,9 +83,11 @@ public final class ShardWriter implements Closeable {
                 segment.state().sideFiles().forEach(directory::adopt);
             // Deletes are applied but not written: they leave as doc ids.
             this.reader = DirectoryReader.open(writer, true, false);
+            segmentsOf(reader).forEach(cores.memory()::count);
+            requireRoomToGoOn();
             lookups.show(segmentsOf(reader), amender.bySegment());
         } catch (IOException | RuntimeException e) {
-            IOUtils.closeWhileHandlingException(opened, directory);
+            IOUtils.closeWhileHandlingException(this.reader, opened, directory);
             throw e;
         }
     }
@@ -104,6 +108,7 @@ public final class ShardWriter implements Closeable {
             throws IOException {
         Term replaced = knownNew ? null : new Term(MetadataFields.ID, document.id());
         lucene.change(() -> writer.updateDocument(replaced, MetadataFields.withMetadata(document, fields)));
+        unflushed.add(fields);
     }
 
     /**
@@ -154,7 +159,7 @@ public final class ShardWriter implements Closeable {
         lucene.ensureOpen();
         lucene.runOrFail(() -> {
             List<Amender.Waiting> amended = amender.takeWaiting();
-            DirectoryReader next = DirectoryReader.openIfChanged(reader, writer, true);
+            DirectoryReader next = openFlushed();
             onCut.run();
             if (next == null && amended.isEmpty()) return;
             DirectoryReader old = reader;
@@ -164,6 +169,15 @@ public final class ShardWriter implements Closeable {
                 lookups.show(segmentsOf(reader), amender.bySegment());
             }
         });
+    }
+
+    private @Nullable DirectoryReader openFlushed() throws IOException {
+        try (SegmentMemory.Unflushed _ = unflushed) {
+            unflushed = cores.memory().nextSegment();
+            DirectoryReader next = DirectoryReader.openIfChanged(reader, writer, true);
+            if (next != null) segmentsOf(next).forEach(cores.memory()::count);
+            return next;
+        }
     }
 
     /** Flushes, and describes the result. */
@@ -227,9 +241,14 @@ public final class ShardWriter implements Closeable {
         lucene.foldAmendments();
     }
 
-    /** Throws a 429 while open segments fill the node's heap, and this shard's are part of that. */
-    public void requireRoomForSegments() {
-        cores.memory().requireRoomToWrite();
+    /** Throws a 429 while open segments fill the node's heap, unless this shard's are slight, with one more of that many fields. */
+    public void requireRoomForSegments(int fields) {
+        cores.memory().requireRoomToWrite(fields);
+    }
+
+    /** Throws a 503 if the node has no room for this writer's segments, with what has been put. */
+    public void requireRoomToGoOn() {
+        cores.memory().requireRoomFor(unflushed);
     }
 
     /** Call it now and then, since a shard that takes no writes plans no merges. It does not wait. */
@@ -253,6 +272,7 @@ public final class ShardWriter implements Closeable {
         synchronized (this) {
             if (closed) return;
             closed = true;
+            unflushed.close();
             lucene.abandonMerges();
             lookups.close();
             IOUtils.close(reader, markerFiles::close, lucene, directory, captures::close);

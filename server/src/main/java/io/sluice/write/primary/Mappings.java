@@ -79,6 +79,12 @@ final class Mappings {
         return catalog.current().byUuid(indexUuid);
     }
 
+    /** About how many fields the index has, or more. */
+    int width() {
+        IndexMetadata index = index();
+        return index == null ? 0 : index.definition().width();
+    }
+
     /** The mapping that this node knows, or null if it is older than that version or the index is unknown. */
     @Nullable
     Versioned atLeast(long version) {

@@ -152,7 +152,7 @@ final class PrimaryShard implements Primary {
             link.admit();
             // A delete makes no segment.
             if (!request.operations().stream().allMatch(operation -> operation.action() instanceof Operation.Delete))
-                writer.requireRoomForSegments();
+                writer.requireRoomForSegments(host.mappings().width());
         } catch (SluiceException stalled) {
             return new Turn.Answered(refuseUnlessDeposed(stalled));
         }

@@ -137,6 +137,7 @@ final class Replay {
             if (step.write.edits() == null) documents.remember(document, step.indexedBy);
             else documents.amend(document.id(), null, document.revision(), step.write.edits());
         }
+        if (!whole.isEmpty()) documents.requireRoomToGoOn();
         memory.relieve(documents, true);
     }
 

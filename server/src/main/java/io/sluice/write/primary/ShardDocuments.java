@@ -203,6 +203,10 @@ final class ShardDocuments {
         return unflushed.heapBytes() + writerBytes;
     }
 
+    void requireRoomToGoOn() {
+        writer.requireRoomToGoOn();
+    }
+
     void foldAmendments() {
         writer.foldAmendments();
     }

@@ -49,6 +49,22 @@ class WideSegmentsTest {
         }
     }
 
+    @Test
+    void segmentsCountFromTheirFirstWriteAndAnEmptyShardIsSparedOnlyIfItsIndexIsNarrow() throws IOException {
+        IndexResources node = new IndexResources(1 << 20);
+        String mappings = IntStream.range(0, 900)
+                .mapToObj(n -> "'f" + n + "':{'type':'long'}")
+                .collect(Collectors.joining(",", "{'properties':{", "}}"));
+        try (ShardRig first = new ShardRig(folder.resolve("first"), mappings, 1 << 30, 4, node);
+                ShardRig empty = new ShardRig(folder.resolve("empty"), mappings, 1 << 30, 4, node);
+                ShardRig narrow = new ShardRig(folder.resolve("narrow"), "{}", 1 << 30, 4, node)) {
+            assertThat(send(first, index("a", WIDE))).isInstanceOf(ShardReply.Done.class);
+            assertThat(send(empty, index("b", WIDE))).isInstanceOf(ShardReply.Refused.class);
+            assertThat(send(narrow, index("c", "{'n':1}"))).isInstanceOf(ShardReply.Done.class);
+        }
+        assertThat(node.segmentMemory().problem()).isNull();
+    }
+
     private static ShardReply send(ShardRig rig, Operation operation) {
         return rig.send(rig.batch(operation), false).join();
     }
