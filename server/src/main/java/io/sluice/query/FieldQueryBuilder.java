@@ -1,5 +1,6 @@
 package io.sluice.query;
 
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lucene's walk over analyzed text, with each term looked up as its field's type demands. Used once. */
 final class FieldQueryBuilder extends QueryBuilder {
+    /** In hundreds of fields it takes long enough to outlast a search. */
+    private static final int LONG_TEXT = 1_000;
+
     private final TextMatcher matcher;
     private final MappedField field;
     private final Map<MappedField, Float> group;
@@ -83,7 +87,17 @@ final class FieldQueryBuilder extends QueryBuilder {
     @Override
     protected @Nullable Query createFieldQuery(
             Analyzer analyzer, BooleanClause.Occur operator, String name, String text, boolean quoted, int slop) {
-        return matcher.scope().meter().run(() -> super.createFieldQuery(analyzer, operator, name, text, quoted, slop));
+        Meter meter = matcher.scope().meter();
+        if (text.length() > LONG_TEXT) Automatons.checkIn();
+        meter.addText(analyzer, text.length());
+        return meter.run(() -> super.createFieldQuery(analyzer, operator, name, text, quoted, slop));
+    }
+
+    @Override
+    protected @Nullable Query createFieldQuery(
+            TokenStream tokens, BooleanClause.Occur operator, String name, boolean quoted, int slop) {
+        var counted = new QueryTokens(tokens, matcher.scope(), group.size(), quoted);
+        return super.createFieldQuery(counted, operator, name, quoted, slop);
     }
 
     @Override

@@ -18,10 +18,11 @@ final class QueryScope {
 
     private final Schema schema;
     private final long nowMillis;
-    private final Meter meter = Meter.forQuery(Automatons::count);
+    private final Meter meter = Meter.forTexts(Automatons::count);
     private boolean usedNow;
     private int clauses;
     private long automatonBytes;
+    private long phraseBytes;
 
     QueryScope(Schema schema, long nowMillis) {
         this.schema = schema;
@@ -78,6 +79,15 @@ final class QueryScope {
     /** Called before each leaf is built, so that an oversized query is refused before it takes time or memory. */
     void countClause() {
         if (++clauses > IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
+    }
+
+    void addPhraseBytes(long more) {
+        phraseBytes += more;
+        Automatons.count(more);
+    }
+
+    long phraseBytes() {
+        return phraseBytes;
     }
 
     /** Each pattern is limited, and so must be their sum: the time to build an automaton follows its size. */

@@ -5,10 +5,12 @@ import static io.sluice.mapping.SchemaTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.management.ThreadMXBean;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.Meter;
+import io.sluice.query.Automatons;
 import io.sluice.query.QueryCompiler;
 import io.sluice.search.highlight.Highlighter;
 import io.sluice.search.request.Highlight;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.analysis.TokenStream;
@@ -25,6 +28,8 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RunawayAnalysisTest {
@@ -63,6 +68,69 @@ class RunawayAnalysisTest {
                                 .formatted(filters, "a".repeat(50_000)))),
                 "illegal_argument",
                 "64 MB");
+    }
+
+    @Test
+    void aPhraseOfABuiltInAnalyzerIsCountedInEveryField() {
+        Schema wide = withSubfields(100);
+        assertRefused(() -> QueryCompiler.compile(wide, phrase(16_000), 0), "illegal_argument", "64 MB");
+        LongAdder claimed = new LongAdder();
+        Automatons.counting(claimed::add, () -> QueryCompiler.compile(wide, phrase(100), 0));
+        assertThat(claimed.sum()).as("for 10,000 lists of positions").isGreaterThan(40 << 20);
+    }
+
+    @Test
+    void textWithNoWordsIsCounted() {
+        Meter meter = Meter.forNewDocument(new Meter.Shared(0), _ -> {});
+        byte[] source = Operations.json("{'t': '" + ". ".repeat(200_000) + "'}");
+        meter.run(() -> DocumentParser.parse(withSubfields(9), "1", source));
+        assertThat(meter.steps()).isGreaterThan(1_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"word_delimiter_graph, 'a '", "ngram, ab", "german_normalization, ae"})
+    void aFilterThatGoesOverALongTokenAgainAndAgainIsCounted(String filter, String piece) {
+        Schema schema = schema("keyword", "'" + filter + "', 'truncate'");
+        byte[] source = Operations.json("{'t': '" + piece.repeat(500_000) + "'}");
+        assertRefused(() -> DocumentParser.parse(schema, "1", source), "illegal_argument", "steps");
+        assertThat(DocumentParser.parse(schema, "1", Operations.json("{'t': '" + piece.repeat(10_000) + "'}")))
+                .isInstanceOf(ParsedDocument.Fields.class);
+    }
+
+    @Test
+    void soIsSuchANormalizer() {
+        Schema schema = Schema.of(
+                json("{'analysis': {'normalizer': {'n': {'filter': ['german_normalization']}}}}"),
+                json("{'properties': {'t': {'type': 'keyword', 'normalizer': 'n'}}}"));
+        QueryCompiler.compile(schema, json("{'term': {'t': '" + "ae".repeat(16_000) + "'}}"), 0);
+        assertRefused(
+                () -> QueryCompiler.compile(schema, json("{'term': {'t': '" + "ae".repeat(400_000) + "'}}"), 0),
+                "illegal_argument",
+                "steps");
+    }
+
+    @Test
+    void whatAFlattenedGraphHoldsIsCounted() {
+        assertThat(bytesOfDocument("'stop', 'flatten_graph'", "a ".repeat(100_000) + "x")).isGreaterThan(10 << 20);
+        assertThat(bytesOfDocument("'stop', 'flatten_graph'", "a x ".repeat(100_000))).isLessThan(1 << 20);
+    }
+
+    private static long bytesOfDocument(String filters, String text) {
+        Meter meter = Meter.forNewDocument(new Meter.Shared(0), _ -> {});
+        Schema schema = schema(filters);
+        meter.run(() -> DocumentParser.parse(schema, "1", Operations.json("{'t': '" + text + "'}")));
+        return meter.bytes();
+    }
+
+    private static JsonNode phrase(int words) {
+        return json("{'multi_match': {'type': 'phrase', 'query': '" + "a ".repeat(words) + "'}}");
+    }
+
+    private static Schema withSubfields(int count) {
+        String subfields = IntStream.range(0, count)
+                .mapToObj(n -> "'s" + n + "': {'type': 'text'}")
+                .collect(Collectors.joining(","));
+        return Schema.of(Json.object(), json("{'properties': {'t': {'type': 'text', 'fields': {" + subfields + "}}}}"));
     }
 
     @Test
@@ -108,9 +176,9 @@ class RunawayAnalysisTest {
         byte[] matching = Operations.json("{'t': '" + "a ".repeat(400_000) + "'}");
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
-        assertThatThrownBy(() -> highlighter.highlight(matching, () -> {})).hasMessageContaining("too many matches");
+        assertThatThrownBy(() -> highlighter.highlight(matching, () -> {}, _ -> {})).hasMessageContaining("too many matches");
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(400 << 20);
-        assertThat(highlighter.highlight(Operations.json("{'t': '" + "b ".repeat(40_000) + "a'}"), () -> {}))
+        assertThat(highlighter.highlight(Operations.json("{'t': '" + "b ".repeat(40_000) + "a'}"), () -> {}, _ -> {}))
                 .hasSize(1);
     }
 
@@ -132,8 +200,12 @@ class RunawayAnalysisTest {
     }
 
     private static Schema schema(String filters) {
+        return schema("standard", filters);
+    }
+
+    private static Schema schema(String tokenizer, String filters) {
         return Schema.of(
-                json("{'analysis': {'analyzer': {'a': {'tokenizer': 'standard', 'filter': [" + filters + "]}}}}"),
+                json("{'analysis': {'analyzer': {'a': {'tokenizer': '" + tokenizer + "', 'filter': [" + filters + "]}}}}"),
                 json("{'properties': {'t': {'type': 'text', 'analyzer': 'a'}}}"));
     }
 }

@@ -13,6 +13,7 @@ import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
@@ -91,10 +92,26 @@ class HighlightTest {
                 .highlights();
         var highlighter = new Highlighter(options, Schema.of(Json.object(), mappings), _ -> query.build());
         assertThat(highlighter
-                        .highlight(Json.toBytes(json("{'f7':'a lampshade'}")), () -> {})
+                        .highlight(Json.toBytes(json("{'f7':'a lampshade'}")), () -> {}, _ -> {})
                         .at("/f7/0")
                         .asText())
                 .isEqualTo("a <em>lampshade</em>");
+    }
+
+    @Test
+    void whatIsShownOfFieldsWithNoMatchIsClaimed() throws IOException {
+        String mappings = "{'properties':{'t':{'type':'text','fields':{'a':{'type':'text'},'b':{'type':'text'}}}}}";
+        var highlighter = new Highlighter(
+                SearchRequest.parse(Options.of("search", json("{'highlight':{'no_match_size':9999,'fields':{'*':{}}}}")))
+                        .contents()
+                        .highlights(),
+                Schema.of(Json.object(), (ObjectNode) json(mappings)),
+                _ -> new PrefixQuery(new Term("t", "re")));
+        LongAdder claimed = new LongAdder();
+        JsonNode shown = highlighter.highlight(
+                Json.toBytes(Json.object().put("t", "lamp ".repeat(1_000))), () -> {}, claimed::add);
+        assertThat(shown).hasSize(3);
+        assertThat(claimed.sum()).isGreaterThan(2L * Json.toBytes(shown).length);
     }
 
     @Test
@@ -113,7 +130,7 @@ class HighlightTest {
                         .highlights(),
                 schema,
                 _ -> new PrefixQuery(new Term("tag", "re")));
-        JsonNode marked = highlighter.highlight(Json.toBytes(json("{'tag':['reddish','red']}")), () -> {});
+        JsonNode marked = highlighter.highlight(Json.toBytes(json("{'tag':['reddish','red']}")), () -> {}, _ -> {});
         assertThat(marked).isEqualTo(json("{'tag':['<em>red</em>']}"));
     }
 
@@ -157,7 +174,7 @@ class HighlightTest {
                 Schema.of((ObjectNode) json(settings), (ObjectNode) json(mappings)),
                 _ -> new TermQuery(new Term(field, word)));
         return highlighter
-                .highlight(Json.toBytes(json(source)), () -> {})
+                .highlight(Json.toBytes(json(source)), () -> {}, _ -> {})
                 .path(field)
                 .valueStream()
                 .map(JsonNode::asText)

@@ -41,6 +41,13 @@ public final class Analyzers {
     private final boolean corrected;
     private final Map<String, Analyzer> analyzers = new HashMap<>();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
+    /** Each step of the settings is built once, however many analyzers name it. Only the constructor adds to it. */
+    private final Map<Use, Object> built = new HashMap<>();
+
+    private final boolean complete;
+
+    /** @param before null unless the step depends on it */
+    private record Use(String section, JsonNode reference, @Nullable Chain before) {}
 
     /** Builds everything in an index's {@code analysis} settings, so that a mistake is found when it is made. */
     public Analyzers(JsonNode settings, int maxNgramDiff, int maxShingleDiff, boolean corrected) {
@@ -55,6 +62,8 @@ public final class Analyzers {
         define(sections, "analyzer", (name, options) -> analyzers.put(name, analyzer(options)));
         define(sections, "normalizer", (name, options) -> normalizers.put(name, normalizer(options)));
         sections.finish();
+        built.keySet().removeIf(use -> use.before() != null);
+        complete = true;
     }
 
     /** The same analysis with no {@link Meter}, for a text that has been measured, and must not be refused half-way. */
@@ -136,19 +145,19 @@ public final class Analyzers {
     }
 
     private CharFilters.Step charFilter(JsonNode reference) {
-        return step("char_filter", reference, CharFilters::create);
+        return step(new Use("char_filter", reference, null), CharFilters::create);
     }
 
     private Supplier<Tokenizer> tokenizer(JsonNode reference) {
-        return step("tokenizer", reference, options -> Tokenizers.create(options, maxNgramDiff));
+        return step(new Use("tokenizer", reference, null), options -> Tokenizers.create(options, maxNgramDiff));
     }
 
     private Chain.Filter filter(JsonNode reference, Chain before) {
         // Only a request can define one inline, so no document was indexed by it.
         boolean isCorrected = corrected || !reference.isTextual();
+        boolean dependent = TokenFilters.readsThroughChain(definition("filter", reference));
         return step(
-                "filter",
-                reference,
+                new Use("filter", reference, dependent ? before.withoutSynonyms() : null),
                 options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, isCorrected));
     }
 
@@ -159,10 +168,17 @@ public final class Analyzers {
         return defined != null ? defined : Json.object().set("type", reference);
     }
 
-    private <T> T step(String section, JsonNode reference, Function<JsonOptions, T> factory) {
-        JsonOptions options = options(definition(section, reference), section + " [" + reference.asText() + "]");
-        T step = factory.apply(options);
+    // A section's steps are all of one type.
+    @SuppressWarnings("unchecked")
+    private <T> T step(Use use, Function<JsonOptions, T> factory) {
+        T step = (T) built.get(use);
+        if (step != null) return step;
+        JsonOptions options = options(
+                definition(use.section(), use.reference()),
+                use.section() + " [" + use.reference().asText() + "]");
+        step = factory.apply(options);
         options.finish();
+        if (!complete) built.put(use, step);
         return step;
     }
 

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The analyzers that need no chain, and the stop words of their languages. */
 final class BuiltInAnalyzers {
+    private static final int BYTES_FOR_A_WORD = 48;
+
     private record Language(
             Supplier<CharArraySet> stopWords, BiFunction<CharArraySet, CharArraySet, Analyzer> analyzer) {}
 
@@ -72,6 +74,7 @@ final class BuiltInAnalyzers {
                 words.addAll(language.stopWords().get());
             }
         }
+        Meter.onCompiled((long) BYTES_FOR_A_WORD * words.size());
         return words;
     }
 

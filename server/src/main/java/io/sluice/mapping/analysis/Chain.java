@@ -120,6 +120,7 @@ record Chain(
 
         @Override
         protected TokenStream normalize(String field, TokenStream source) {
+            if (metered && has(Trait.SHIFTS)) return MeteredTokens.normalizing(filters, source);
             TokenStream stream = source;
             for (Filter filter : filters) stream = filter.normalize().apply(stream);
             return stream;

@@ -1,19 +1,21 @@
 package io.sluice.mapping.analysis;
 
 import io.sluice.error.SluiceException;
+import io.sluice.memory.HeapShares;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts what analysis really makes for one document, query or text, since a chain of filters can make any amount of a few words.
- * Work is counted in <em>steps</em>: one for each token that a tokenizer or filter yields, and one more for each 16 of its
- * characters. For one thread.
+ * Work is counted in <em>steps</em>: one for each 4 characters that are scanned, one for each token that a tokenizer or filter
+ * yields, and more if that is long, or is made of a long one. For one thread.
  */
 public final class Meter {
     /** A few seconds of work. */
@@ -22,17 +24,20 @@ public final class Meter {
     private static final long READ_STEPS = 100_000_000;
     private static final long READ_BYTES = 64 << 20;
     private static final int READ_STEPS_PER_CHARACTER = 2_000;
+    private static final int SCANNED_CHARACTERS_FOR_A_STEP = 4;
     /** What the shortest text counts as, since one word can have many synonyms. */
     private static final int LEAST_CHARACTERS = 50;
 
-    /** A query builder keeps every token with all its attributes. */
-    static final int BYTES_FOR_A_KEPT_TOKEN = 256;
+    private static final int BYTES_FOR_A_KEPT_TOKEN = 256;
     /** What Lucene buffers for a term that it has not met yet, beside the term itself. */
     private static final int BYTES_FOR_A_NEW_TERM = 64;
 
     private static final int BYTES_FOR_A_POSITION = 2;
     /** One term in so many, chosen by its hash, stands for the others when distinct terms are counted. */
     private static final int TERMS_FOR_A_SAMPLE = 32;
+
+    /** A compiled definition stays on every node, so it may take half of what a request may. */
+    private static final int WEIGHT_OF_WHAT_STAYS = 2;
 
     private static final int REPORT_EVERY_BYTES = 256 << 10;
     private static final ScopedValue<Meter> CURRENT = ScopedValue.newInstance();
@@ -48,7 +53,7 @@ public final class Meter {
 
     private enum Use {
         TEXT,
-        QUERY,
+        DEFINITION,
         NEW_DOCUMENT,
         ACCEPTED_DOCUMENT
     }
@@ -80,20 +85,27 @@ public final class Meter {
 
     /** The consumer is told of each further amount of memory that is taken, and may throw. */
     public static Meter forTexts(LongConsumer claim) {
-        return forRead(Use.TEXT, claim);
-    }
-
-    /** As {@link #forTexts(LongConsumer)}, for a query builder. */
-    public static Meter forQuery(LongConsumer claim) {
-        return forRead(Use.QUERY, claim);
-    }
-
-    private static Meter forRead(Use use, LongConsumer claim) {
         AtomicLong claimed = new AtomicLong();
-        return new Meter(use, new Shared(0), bytes -> {
+        return new Meter(Use.TEXT, new Shared(0), bytes -> {
             if (bytes > READ_BYTES) throw refusal("takes more than " + (READ_BYTES >> 20) + " MB");
             claim.accept(bytes - claimed.getAndSet(bytes));
         });
+    }
+
+    /** For compiling an index's new analysis, which may take as much for a moment as any request. */
+    public static Meter forDefinition(HeapShares heap) {
+        return new Meter(Use.DEFINITION, new Shared(0), bytes -> {
+            if (bytes <= heap.requests()) return;
+            throw SluiceException.illegalArgument("the analysis settings compile to more than this node's heap has room for."
+                    + " Use shorter lists of synonyms, or fewer analyzers that differ ahead of them, or a larger heap");
+        });
+    }
+
+    /** For what a compiled step keeps. Nothing meters a definition that is stored already. */
+    static void onCompiled(long bytes) {
+        if (!isRunning()) return;
+        Meter meter = current();
+        meter.addBytes(meter.use == Use.DEFINITION ? WEIGHT_OF_WHAT_STAYS * bytes : bytes);
     }
 
     /** The consumer is told the document's {@link #bytes} as they grow, and throws to refuse it. */
@@ -154,21 +166,37 @@ public final class Meter {
         growth.accept(bytes);
     }
 
+    /** The consumer hears no more until the most that it was told is passed. */
+    void releaseBytes(long fewer) {
+        bytes -= fewer;
+    }
+
     void addCharacters(int read) {
         characters += read;
     }
 
-    /** For a token that comes out of a whole chain. */
-    void addResult(int length) {
-        if (use == Use.QUERY) addBytes(BYTES_FOR_A_KEPT_TOKEN + 2L * length);
+    /** For a text that an analyzer is about to be given, which takes time even if it has no words. A custom one counts for itself. */
+    public void addText(Analyzer analyzer, int length) {
+        if (analyzer instanceof Chain.Built) return;
+        addCharacters(length);
+        addScanned(length);
+    }
+
+    void addScanned(int length) {
+        addSteps(length / SCANNED_CHARACTERS_FOR_A_STEP);
+    }
+
+    /** What a token takes while it is held with all its attributes. */
+    public static long bytesOfKeptToken(int length) {
+        return BYTES_FOR_A_KEPT_TOKEN + 2L * length;
     }
 
     /** Throws a 400 once there are too many. */
-    public void addSteps(int more) {
+    public void addSteps(long more) {
         steps += more;
         long allowed = switch (use) {
-            case TEXT, QUERY -> Math.min(READ_STEPS, characters * READ_STEPS_PER_CHARACTER);
-            case NEW_DOCUMENT -> DOCUMENT_STEPS;
+            case TEXT -> Math.min(READ_STEPS, characters * READ_STEPS_PER_CHARACTER);
+            case DEFINITION, NEW_DOCUMENT -> DOCUMENT_STEPS;
             case ACCEPTED_DOCUMENT -> Long.MAX_VALUE;
         };
         if (steps > allowed) throw refusal("takes more than " + allowed + " steps");

@@ -42,6 +42,7 @@ final class MeteredText extends CharFilter {
             meter.addBytes(BYTES_FOR_AN_ADDED_CHARACTER * (characters - source.characters - added));
             added = characters - source.characters;
         }
+        meter.addScanned(read);
         return read;
     }
 

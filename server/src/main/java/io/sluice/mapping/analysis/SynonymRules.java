@@ -10,13 +10,21 @@ import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.util.CharsRef;
 import org.apache.lucene.util.CharsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rules of a synonym filter. A lenient one leaves out each entry that the steps before it make unusable. */
 final class SynonymRules extends SolrSynonymParser {
-    private static final int BYTES_FOR_A_PAIR = 8;
+    /** While the rules are read. The compiled map takes far less. */
+    private static final int BYTES_FOR_A_PAIR = 20;
+
+    private static final int STEPS_FOR_A_PAIR = 4;
     private static final CharsRef UNUSABLE = new CharsRef();
 
     private final boolean lenient;
+    /** Null for a definition that is stored already, and must compile. */
+    private final @Nullable Meter meter = Meter.isRunning() ? Meter.current() : null;
+
+    private long pairs;
 
     private SynonymRules(boolean expand, boolean lenient, Analyzer analyzer) {
         super(true, expand, analyzer);
@@ -26,7 +34,8 @@ final class SynonymRules extends SolrSynonymParser {
     /** @param corrected false to read them as releases before 0.3.0 did: through every step as it is, and each rule whole or not at all */
     static SynonymMap read(JsonOptions options, Chain before, boolean corrected) {
         boolean lenient = options.flag("lenient", false);
-        try (Analyzer analyzer = (corrected ? before.forSynonymRules() : before.withoutSynonyms()).toAnalyzer()) {
+        Analyzer steps = (corrected ? before.forSynonymRules() : before.withoutSynonyms()).toAnalyzer();
+        try (Analyzer analyzer = Meter.isRunning() ? steps : Analyzers.unmetered(steps)) {
             var rules = new SynonymRules(options.flag("expand", true), lenient && corrected, analyzer);
             for (String rule : options.texts("synonyms")) {
                 try {
@@ -42,6 +51,14 @@ final class SynonymRules extends SolrSynonymParser {
     }
 
     @Override
+    public SynonymMap build() throws IOException {
+        SynonymMap map = super.build();
+        if (meter != null) meter.releaseBytes(BYTES_FOR_A_PAIR * pairs);
+        if (map.fst != null) Meter.onCompiled(map.fst.ramBytesUsed() + map.words.ramBytesUsed());
+        return map;
+    }
+
+    @Override
     public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
         try {
             return super.analyze(text, reuse);
@@ -53,8 +70,12 @@ final class SynonymRules extends SolrSynonymParser {
 
     @Override
     public void add(CharsRef input, CharsRef output, boolean keepInput) {
-        // A rule maps each of its words to every other. Nothing meters a definition that is stored already.
-        if (Meter.isRunning()) Meter.current().addBytes(BYTES_FOR_A_PAIR);
+        // A rule maps each of its words to every other.
+        if (meter != null) {
+            pairs++;
+            meter.addSteps(STEPS_FOR_A_PAIR);
+            meter.addBytes(BYTES_FOR_A_PAIR);
+        }
         if (input.length > 0 && output.length > 0) super.add(input, output, keepInput);
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.mapping.analysis;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Chain.Filter;
 import io.sluice.mapping.analysis.Chain.Kind;
@@ -55,9 +56,9 @@ final class TokenFilters {
             case "lowercase" -> normalizing(LowerCaseFilter::new);
             case "uppercase" -> normalizing(UpperCaseFilter::new);
             case "trim" -> normalizing(TrimFilter::new);
-            case "decimal_digit" -> normalizing(DecimalDigitFilter::new);
-            case "cjk_width" -> normalizing(CJKWidthFilter::new);
-            case "german_normalization" -> normalizing(GermanNormalizationFilter::new);
+            case "decimal_digit" -> normalizing(DecimalDigitFilter::new).with(Trait.SHIFTS);
+            case "cjk_width" -> normalizing(CJKWidthFilter::new).with(Trait.SHIFTS);
+            case "german_normalization" -> normalizing(GermanNormalizationFilter::new).with(Trait.SHIFTS);
             case "asciifolding" ->
                 options.flag("preserve_original", false)
                         ? new Filter(Kind.NORMALIZING, in -> new ASCIIFoldingFilter(in, true), ASCIIFoldingFilter::new)
@@ -70,13 +71,13 @@ final class TokenFilters {
             }
             case "apostrophe" -> other(ApostropheFilter::new);
             case "reverse" -> other(ReverseStringFilter::new);
-            case "flatten_graph" -> other(FlattenGraphFilter::new).with(Trait.KEEPS_POSITION);
+            case "flatten_graph" -> other(FlattenGraphFilter::new).with(Trait.KEEPS_GRAPH);
             case "keyword_repeat" -> other(KeywordRepeatFilter::new).with(Trait.MULTIPLIES);
             case "remove_duplicates" -> other(RemoveDuplicatesTokenFilter::new).with(Trait.KEEPS_POSITION);
             case "porter_stem" -> other(PorterStemFilter::new);
             case "kstem" -> other(KStemFilter::new);
-            case "stemmer" -> other(Stemmers.named(options));
-            case "snowball" -> other(Stemmers.snowball(options.text("language", "english"), options));
+            case "stemmer" -> other(Stemmers.named(options)).with(Trait.SHIFTS);
+            case "snowball" -> other(Stemmers.snowball(options.text("language", "english"), options)).with(Trait.SHIFTS);
             case "stop" -> {
                 var words = new CharArraySet(
                         BuiltInAnalyzers.stopWords(options, EnglishAnalyzer.ENGLISH_STOP_WORDS_SET),
@@ -123,6 +124,11 @@ final class TokenFilters {
             case "synonym_graph" -> synonyms(options, before, true, corrected).with(Trait.MULTIPLIES);
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
+    }
+
+    /** Whether what {@link #create} makes of it depends on the steps before it. */
+    static boolean readsThroughChain(JsonNode definition) {
+        return definition.path("type").asText().startsWith("synonym");
     }
 
     private static Filter shingle(JsonOptions options, int maxDifference) {

@@ -14,6 +14,10 @@ public enum Trait {
     MULTIPLIES,
     /** It holds all the tokens of one position at once. */
     KEEPS_POSITION,
+    /** It holds the tokens and the empty positions that it has read, until every path through them has met again. */
+    KEEPS_GRAPH,
+    /** It may move the rest of a token for each character that it changes. */
+    SHIFTS,
     /** It remembers every token that it lets through. */
     KEEPS_TOKENS;
 

@@ -130,6 +130,7 @@ public final class MappedText extends MappedTerms {
     }
 
     private void measure(String text, Meter meter) {
+        meter.addText(analyzer, text.length());
         try (TokenStream tokens = IndexingAnalyzer.tokensOf(analyzer, name(), text)) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             tokens.reset();

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.Query;
@@ -38,6 +39,9 @@ public final class Highlighter {
 
     /** What keeping track of a match is counted as, beside its tags. */
     private static final int LENGTH_PER_MATCH = 64;
+
+    /** In the tree, and written out in blocks that are then joined. */
+    private static final int BYTES_FOR_A_SHOWN_CHARACTER = 8;
 
     /** Lucene gives each value that has matches as one passage, and {@link Fragments} does the rest. */
     private static final PassageFormatter UNFORMATTED = new PassageFormatter() {
@@ -72,8 +76,11 @@ public final class Highlighter {
         }
     }
 
-    /** The fragments by field name. A field that has none is left out. The check is run before each field, and may stop the work. */
-    public ObjectNode highlight(byte[] source, Runnable check) throws IOException {
+    /**
+     * The fragments by field name. A field that has none is left out. The check is run before each field, and the claim is told what
+     * each fragment takes. Either may stop the work.
+     */
+    public ObjectNode highlight(byte[] source, Runnable check, LongConsumer claim) throws IOException {
         JsonNode tree = Json.parse(source);
         ObjectNode all = Json.object();
         long markedLength = 0;
@@ -99,8 +106,10 @@ public final class Highlighter {
             boolean html = target.field() instanceof MappedText words && Trait.STRIPS_HTML.isOf(words.analyzer());
             boolean whole =
                     target.field().type().equals("keyword") || target.options().fragments() == 0;
-            for (String fragment : new Fragments(text, target.options(), whole, html).of(matches))
+            for (String fragment : new Fragments(text, target.options(), whole, html).of(matches)) {
+                claim.accept((long) BYTES_FOR_A_SHOWN_CHARACTER * fragment.length());
                 all.withArrayProperty(target.field().name()).add(fragment);
+            }
         }
         return all;
     }

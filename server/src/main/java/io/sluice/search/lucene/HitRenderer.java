@@ -79,7 +79,7 @@ final class HitRenderer {
         ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, document.source(), memory);
         if (!values.isEmpty()) json.writeObjectField("fields", values);
         if (highlighter != null) {
-            ObjectNode fragments = highlighter.highlight(document.source(), pulse::beat);
+            ObjectNode fragments = highlighter.highlight(document.source(), pulse::beat, memory::add);
             if (!fragments.isEmpty()) json.writeObjectField("highlight", fragments);
         }
         if (!hit.sortValues().isEmpty()) {

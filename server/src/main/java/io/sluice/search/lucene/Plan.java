@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.lucene.queries.function.FunctionMatchQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -47,6 +48,7 @@ final class Plan {
 
     private final long nowMillis;
     private final Map<JsonNode, CompiledQuery> filters = new ConcurrentHashMap<>();
+    private final AtomicLong phraseBytes = new AtomicLong();
     private volatile boolean usesClock;
 
     /** Whether {@link Plans} has taken it. */
@@ -103,6 +105,7 @@ final class Plan {
     private CompiledQuery compiled(JsonNode json) {
         CompiledQuery compiled = QueryCompiler.compile(schema, json, nowMillis);
         if (compiled.usesNow()) usesClock = true;
+        phraseBytes.addAndGet(compiled.phraseBytes());
         return compiled;
     }
 
@@ -144,7 +147,9 @@ final class Plan {
                         .mapToLong(RamUsageEstimator::sizeOf)
                         .sum()
                 // A highlighted field has a query of its own, or the search's compiled again.
-                * (1 + request.contents().highlights().size());
+                * (1 + request.contents().highlights().size())
+                // A plan that is remembered claims them no more, so only a modest one may be.
+                + phraseBytes.get();
     }
 
     long now() {

@@ -12,6 +12,7 @@ import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.IndexRules;
+import io.sluice.memory.HeapShares;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +122,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         if (index.settings().has(IndexRules.CORRECTED)) rest.put(IndexRules.CORRECTED, "true");
         boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
         Schema schema = newAnalysis
-                ? Meter.forTexts().run(() -> compiler.apply(rest, index.mappings()))
+                ? Meter.forDefinition(HeapShares.ofThisProcess()).run(() -> compiler.apply(rest, index.mappings()))
                 : compiler.apply(rest, index.mappings());
         return new IndexMetadata(
                 index.name(),
