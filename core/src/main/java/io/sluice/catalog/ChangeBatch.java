@@ -3,6 +3,7 @@ package io.sluice.catalog;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import io.sluice.json.JsonSize;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,19 +76,28 @@ final class ChangeBatch {
         changes.forEach(change -> change.outcome.completeExceptionally(cause));
     }
 
-    /** Every node holds every definition from its start, so more than fit would leave none running to delete them. */
+    /** Every node holds every definition and alias from its start, so more than fit would leave none running to delete them. */
     private void requireRoom(Catalog before, Catalog after) {
-        long bytes = definitionBytes(after);
-        if (bytes <= maxDefinitionBytes || bytes - definitionBytes(before) <= SLIGHT_GROWTH_BYTES) return;
-        throw SluiceException.rejected("the settings and mappings of all indices would take " + (bytes >> 20)
+        if (bytesBeyond(after, before) - bytesBeyond(before, after) <= SLIGHT_GROWTH_BYTES) return;
+        long bytes = after.indices().values().stream()
+                .mapToLong(ChangeBatch::heapBytes)
+                .sum();
+        if (bytes <= maxDefinitionBytes) return;
+        throw SluiceException.rejected("the settings, mappings and aliases of all indices would take " + (bytes >> 20)
                 + " MB on every node, and this node's heap has room for " + (maxDefinitionBytes >> 20)
-                + ". Delete some indices, or give the nodes a larger heap");
+                + ". Delete some indices or aliases, or give the nodes a larger heap");
     }
 
-    private static long definitionBytes(Catalog catalog) {
+    /** Of the indices that the other catalog does not share. Most changes touch one, and aliases take time to weigh. */
+    private static long bytesBeyond(Catalog catalog, Catalog other) {
         return catalog.indices().values().stream()
-                .mapToLong(index -> index.definition().heapBytes())
+                .filter(index -> !index.equals(other.byUuid(index.uuid())))
+                .mapToLong(ChangeBatch::heapBytes)
                 .sum();
+    }
+
+    private static long heapBytes(IndexMetadata index) {
+        return index.definition().heapBytes() + JsonSize.treeBytes(index.aliases());
     }
 
     /** Cleanup takes any other definition of the current version for one that lost a race, though a log might name it. */

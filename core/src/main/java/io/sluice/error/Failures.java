@@ -1,5 +1,7 @@
 package io.sluice.error;
 
+import com.fasterxml.jackson.databind.JsonMappingException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
@@ -7,10 +9,14 @@ import java.util.concurrent.ExecutionException;
 public final class Failures {
     private Failures() {}
 
-    /** The failure itself, without the wrappers that futures put around it. */
+    /** The failure itself, without the wrappers that futures put around it, or Jackson around a refusal that it met as it wrote. */
     public static Throwable unwrap(Throwable failure) {
         Throwable cause = failure.getCause();
         boolean wrapper = failure instanceof CompletionException || failure instanceof ExecutionException;
-        return wrapper && cause != null ? unwrap(cause) : failure;
+        if (wrapper && cause != null) return unwrap(cause);
+        Throwable checked = failure instanceof UncheckedIOException ? cause : failure;
+        return checked instanceof JsonMappingException && checked.getCause() instanceof SluiceException refusal
+                ? refusal
+                : failure;
     }
 }

@@ -1,5 +1,7 @@
 package io.sluice.json;
 
+import com.fasterxml.jackson.databind.JsonNode;
+
 /**
  * What a JSON text holds, counted without parsing it, to tell beforehand how much memory that will take. The text need not be
  * well formed.
@@ -44,6 +46,15 @@ public record JsonSize(long textBytes, long values, long members, int depth) {
     /** For the text as a tree, whose strings may take two bytes a character. */
     public long treeBytes() {
         return treeBytes(values);
+    }
+
+    /** The same for a tree that exists. */
+    public static long treeBytes(JsonNode tree) {
+        long bytes = BYTES_PER_VALUE + (tree.isTextual() ? 2L * tree.textValue().length() : 0);
+        for (JsonNode child : tree) bytes += treeBytes(child);
+        for (var member : tree.properties())
+            bytes += BYTES_PER_MEMBER + 2L * member.getKey().length();
+        return bytes;
     }
 
     /** The same for a reader that keeps at most that many values. */

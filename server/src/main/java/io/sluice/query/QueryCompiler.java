@@ -38,7 +38,8 @@ public final class QueryCompiler {
         try {
             return new CompiledQuery(
                     Queries.requireFiniteBoosts(Automatons.sharingEffort(() -> new QueryCompiler(scope).query(query))),
-                    scope.usedNow(), scope.phraseBytes());
+                    scope.usedNow(),
+                    scope.phraseBytes());
         } catch (IndexSearcher.TooManyClauses e) {
             throw new SluiceException(
                     400, "too_many_clauses", "a query may have at most " + e.getMaxClauseCount() + " clauses");

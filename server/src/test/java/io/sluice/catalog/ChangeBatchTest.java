@@ -3,6 +3,7 @@ package io.sluice.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
 import java.util.List;
@@ -45,6 +46,22 @@ class ChangeBatchTest {
 
         assertThat(stored.indices()).containsOnlyKeys("a", "b");
         assertThatThrownBy(third::join).hasMessageContaining("Delete some indices");
+    }
+
+    @Test
+    void norCanTheFiltersOfAliases() {
+        ObjectNode aliases = Json.object();
+        ArrayNode sellers = aliases.withArray("/a/filter/terms/seller");
+        for (int n = 0; n < 2_000; n++) sellers.add("seller" + n);
+        var _ = create("a", Json.object(), Json.object(), aliases);
+        var second = create("b", Json.object(), Json.object(), aliases);
+
+        Catalog empty = Catalog.empty(new Random(1));
+        Catalog stored = batch.applyTo(empty);
+        batch.onStored(CatalogDelta.between(empty, stored));
+
+        assertThat(stored.indices()).containsOnlyKeys("a");
+        assertThatThrownBy(second::join).hasMessageContaining("mappings and aliases");
     }
 
     private CompletableFuture<CatalogDelta> create(

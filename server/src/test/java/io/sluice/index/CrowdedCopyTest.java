@@ -104,7 +104,8 @@ class CrowdedCopyTest extends ShardTestBase {
 
     private WeakReference<FieldInfos> fieldsOfFirstSegment() throws IOException {
         try (ShardView view = Objects.requireNonNull(replica.acquire())) {
-            return new WeakReference<>(view.reader().leaves().getFirst().reader().getFieldInfos());
+            return new WeakReference<>(
+                    view.reader().leaves().getFirst().reader().getFieldInfos());
         }
     }
 

@@ -111,8 +111,10 @@ class RunawayAnalysisTest {
 
     @Test
     void whatAFlattenedGraphHoldsIsCounted() {
-        assertThat(bytesOfDocument("'stop', 'flatten_graph'", "a ".repeat(100_000) + "x")).isGreaterThan(10 << 20);
-        assertThat(bytesOfDocument("'stop', 'flatten_graph'", "a x ".repeat(100_000))).isLessThan(1 << 20);
+        assertThat(bytesOfDocument("'stop', 'flatten_graph'", "a ".repeat(100_000) + "x"))
+                .isGreaterThan(10 << 20);
+        assertThat(bytesOfDocument("'stop', 'flatten_graph'", "a x ".repeat(100_000)))
+                .isLessThan(1 << 20);
     }
 
     private static long bytesOfDocument(String filters, String text) {
@@ -176,7 +178,8 @@ class RunawayAnalysisTest {
         byte[] matching = Operations.json("{'t': '" + "a ".repeat(400_000) + "'}");
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
-        assertThatThrownBy(() -> highlighter.highlight(matching, () -> {}, _ -> {})).hasMessageContaining("too many matches");
+        assertThatThrownBy(() -> highlighter.highlight(matching, () -> {}, _ -> {}))
+                .hasMessageContaining("too many matches");
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(400 << 20);
         assertThat(highlighter.highlight(Operations.json("{'t': '" + "b ".repeat(40_000) + "a'}"), () -> {}, _ -> {}))
                 .hasSize(1);
@@ -205,7 +208,8 @@ class RunawayAnalysisTest {
 
     private static Schema schema(String tokenizer, String filters) {
         return Schema.of(
-                json("{'analysis': {'analyzer': {'a': {'tokenizer': '" + tokenizer + "', 'filter': [" + filters + "]}}}}"),
+                json("{'analysis': {'analyzer': {'a': {'tokenizer': '" + tokenizer + "', 'filter': [" + filters
+                        + "]}}}}"),
                 json("{'properties': {'t': {'type': 'text', 'analyzer': 'a'}}}"));
     }
 }

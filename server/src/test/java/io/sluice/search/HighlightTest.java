@@ -102,7 +102,8 @@ class HighlightTest {
     void whatIsShownOfFieldsWithNoMatchIsClaimed() throws IOException {
         String mappings = "{'properties':{'t':{'type':'text','fields':{'a':{'type':'text'},'b':{'type':'text'}}}}}";
         var highlighter = new Highlighter(
-                SearchRequest.parse(Options.of("search", json("{'highlight':{'no_match_size':9999,'fields':{'*':{}}}}")))
+                SearchRequest.parse(
+                                Options.of("search", json("{'highlight':{'no_match_size':9999,'fields':{'*':{}}}}")))
                         .contents()
                         .highlights(),
                 Schema.of(Json.object(), (ObjectNode) json(mappings)),

@@ -39,7 +39,8 @@ public final class CheckpointReader extends DirectoryReader {
         Runnable unpinFiles = folder.pinWhole(snapshot.files());
         List<LiveSegment> segments = new ArrayList<>();
         try {
-            List<ReaderState.Segment> states = ReaderState.decode(snapshot.readerState()).segments();
+            List<ReaderState.Segment> states =
+                    ReaderState.decode(snapshot.readerState()).segments();
             boolean merged = states.size() < reusable.size();
             for (ReaderState.Segment state : states)
                 segments.add(LiveSegment.open(state, reusable.get(state.name()), cores, merged));

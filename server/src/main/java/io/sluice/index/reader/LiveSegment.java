@@ -38,7 +38,8 @@ public final class LiveSegment extends AmendedReader {
     }
 
     /** Returns a new reference, to {@code previous} itself if nothing has happened to the segment since. */
-    static LiveSegment open(ReaderState.Segment state, @Nullable LiveSegment previous, SegmentCores cores, boolean merged)
+    static LiveSegment open(
+            ReaderState.Segment state, @Nullable LiveSegment previous, SegmentCores cores, boolean merged)
             throws IOException {
         if (previous != null && cores.prefersOtherThan(previous.core)) return open(state, null, cores, true);
         if (previous != null && previous.state.samePosition(state)) {

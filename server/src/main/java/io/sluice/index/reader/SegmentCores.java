@@ -87,7 +87,9 @@ public final class SegmentCores {
     }
 
     private static boolean shareCore(SegmentReader one, SegmentReader other) {
-        return one.getCoreCacheHelper().getKey().equals(other.getCoreCacheHelper().getKey());
+        return one.getCoreCacheHelper()
+                .getKey()
+                .equals(other.getCoreCacheHelper().getKey());
     }
 
     /** Lets others share these readers for as long as they stay open. */

@@ -48,8 +48,9 @@ public final class SegmentMemory {
     }
 
     private String described(String outcome) {
-        return "open segments take " + ((bytes.get() + unflushedBytes.get()) >> 20) + " of this node's " + (heapBytes >> 20) + " MB of heap, so "
-                + outcome + ". If that lasts, it needs a larger heap, or fewer shards or fields";
+        return "open segments take " + ((bytes.get() + unflushedBytes.get()) >> 20) + " of this node's "
+                + (heapBytes >> 20) + " MB of heap, so " + outcome
+                + ". If that lasts, it needs a larger heap, or fewer shards or fields";
     }
 
     /** One shard's part. */
@@ -146,7 +147,7 @@ public final class SegmentMemory {
     }
 
     private static long bytesOfField(String name) {
-        return BYTES_FOR_A_FIELD + name.length();
+        return (long) BYTES_FOR_A_FIELD + name.length();
     }
 
     private static long bytesOf(SegmentReader segment) {

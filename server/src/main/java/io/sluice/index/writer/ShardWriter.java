@@ -73,6 +73,7 @@ public final class ShardWriter implements Closeable {
         this.markerFiles = new MarkerFiles(directory, term);
         this.amender = new Amender(base.segments());
         GuardedWriter opened = null;
+        DirectoryReader first = null;
         try {
             Promotion.commit(term, base.segments(), directory);
             opened = new GuardedWriter(directory, analyzer, amender, link, home);
@@ -82,12 +83,13 @@ public final class ShardWriter implements Closeable {
             for (LiveSegment segment : base.segments())
                 segment.state().sideFiles().forEach(directory::adopt);
             // Deletes are applied but not written: they leave as doc ids.
-            this.reader = DirectoryReader.open(writer, true, false);
+            first = DirectoryReader.open(writer, true, false);
+            this.reader = first;
             segmentsOf(reader).forEach(cores.memory()::count);
             requireRoomToGoOn();
             lookups.show(segmentsOf(reader), amender.bySegment());
         } catch (IOException | RuntimeException e) {
-            IOUtils.closeWhileHandlingException(this.reader, opened, directory);
+            IOUtils.closeWhileHandlingException(first, opened, directory);
             throw e;
         }
     }

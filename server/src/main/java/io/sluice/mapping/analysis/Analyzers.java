@@ -47,7 +47,8 @@ public final class Analyzers {
     private final boolean complete;
 
     /** @param before null unless the step depends on it */
-    private record Use(String section, JsonNode reference, @Nullable Chain before) {}
+    private record Use(
+            String section, JsonNode reference, @Nullable Chain before) {}
 
     /** Builds everything in an index's {@code analysis} settings, so that a mistake is found when it is made. */
     public Analyzers(JsonNode settings, int maxNgramDiff, int maxShingleDiff, boolean corrected) {

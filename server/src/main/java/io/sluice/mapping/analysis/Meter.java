@@ -96,8 +96,9 @@ public final class Meter {
     public static Meter forDefinition(HeapShares heap) {
         return new Meter(Use.DEFINITION, new Shared(0), bytes -> {
             if (bytes <= heap.requests()) return;
-            throw SluiceException.illegalArgument("the analysis settings compile to more than this node's heap has room for."
-                    + " Use shorter lists of synonyms, or fewer analyzers that differ ahead of them, or a larger heap");
+            throw SluiceException.illegalArgument(
+                    "the analysis settings compile to more than this node's heap has room for."
+                            + " Use shorter lists of synonyms, or fewer analyzers that differ ahead of them, or a larger heap");
         });
     }
 

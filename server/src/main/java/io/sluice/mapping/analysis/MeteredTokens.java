@@ -56,7 +56,9 @@ final class MeteredTokens {
         metered.meter = Meter.current();
         metered.isLoneTerm = true;
         return metered.through(
-                filters.stream().filter(filter -> filter.kind() == Chain.Kind.NORMALIZING).toList(),
+                filters.stream()
+                        .filter(filter -> filter.kind() == Chain.Kind.NORMALIZING)
+                        .toList(),
                 Chain.Filter::normalize,
                 source);
     }

@@ -58,7 +58,8 @@ final class TokenFilters {
             case "trim" -> normalizing(TrimFilter::new);
             case "decimal_digit" -> normalizing(DecimalDigitFilter::new).with(Trait.SHIFTS);
             case "cjk_width" -> normalizing(CJKWidthFilter::new).with(Trait.SHIFTS);
-            case "german_normalization" -> normalizing(GermanNormalizationFilter::new).with(Trait.SHIFTS);
+            case "german_normalization" ->
+                normalizing(GermanNormalizationFilter::new).with(Trait.SHIFTS);
             case "asciifolding" ->
                 options.flag("preserve_original", false)
                         ? new Filter(Kind.NORMALIZING, in -> new ASCIIFoldingFilter(in, true), ASCIIFoldingFilter::new)
@@ -77,7 +78,9 @@ final class TokenFilters {
             case "porter_stem" -> other(PorterStemFilter::new);
             case "kstem" -> other(KStemFilter::new);
             case "stemmer" -> other(Stemmers.named(options)).with(Trait.SHIFTS);
-            case "snowball" -> other(Stemmers.snowball(options.text("language", "english"), options)).with(Trait.SHIFTS);
+            case "snowball" ->
+                other(Stemmers.snowball(options.text("language", "english"), options))
+                        .with(Trait.SHIFTS);
             case "stop" -> {
                 var words = new CharArraySet(
                         BuiltInAnalyzers.stopWords(options, EnglishAnalyzer.ENGLISH_STOP_WORDS_SET),

@@ -142,10 +142,8 @@ final class GetEndpoints {
     /** Large sources are not filtered on the network thread that they arrived on. */
     private static Executor threadFor(List<GetRequest> gets) {
         long bytes = 0;
-        for (GetRequest get : gets) {
-            Document found = get.found();
-            if (found != null && found.source() != null) bytes += found.source().length;
-        }
+        for (int i = 0; i < gets.size() && bytes <= MAX_INLINE_BYTES; i++)
+            bytes += gets.get(i).bytesToRead();
         return bytes <= MAX_INLINE_BYTES ? Runnable::run : ForkJoinPool.commonPool();
     }
 }

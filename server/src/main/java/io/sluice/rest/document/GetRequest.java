@@ -2,7 +2,6 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
@@ -118,6 +117,13 @@ final class GetRequest extends DocumentRequest {
         return raise(memory, most, members + stored().treeBytes(source));
     }
 
+    /** How much of its source {@link #writeFields} goes through. */
+    long bytesToRead() {
+        Document found = found();
+        if (found == null) return 0;
+        return (long) found.sourceBytes() * (storedFields == null ? 1 : 1 + stored().passes());
+    }
+
     private static long raise(MemoryClaim memory, long held, long needed) {
         if (needed > held) memory.add(needed - held);
         return Math.max(held, needed);
@@ -149,10 +155,7 @@ final class GetRequest extends DocumentRequest {
         out.writeBooleanField("found", true);
         if (effectiveFilter().enabled())
             Answers.writeSource(out, effectiveFilter().apply(source));
-        if (storedFields != null) {
-            ObjectNode fields = stored().of(source);
-            if (!fields.isEmpty()) out.writePOJOField("fields", fields);
-        }
+        if (storedFields != null) stored().write(source, out);
         return 200;
     }
 }

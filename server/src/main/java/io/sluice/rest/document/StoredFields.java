@@ -1,14 +1,14 @@
 package io.sluice.rest.document;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.ExactTree;
-import io.sluice.json.Json;
 import io.sluice.json.JsonSize;
 import io.sluice.json.RawJson;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.ShownField;
 import io.sluice.mapping.field.MappedField;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,18 +16,27 @@ import java.util.stream.Collectors;
 
 /** A get's {@code stored_fields}. No field is stored apart from the source, so those that are mapped with {@code store} are read from there. */
 record StoredFields(List<String> patterns, Schema schema) {
-    ObjectNode of(byte[] source) {
+    /** Writes the member {@code fields}, if there are any. It holds one at a time, since hundreds of subfields can show one array. */
+    void write(byte[] source, JsonGenerator out) throws IOException {
         List<MappedField> wanted = wanted();
         JsonNode tree = ExactTree.withDecimalsAsText(partWith(wanted, source));
-        ObjectNode fields = Json.object();
+        boolean begun = false;
         for (MappedField field : wanted) {
             List<JsonNode> values = ShownField.of(field, null).inSource(schema, tree);
-            if (!values.isEmpty()) fields.putArray(field.name()).addAll(values);
+            if (values.isEmpty()) continue;
+            if (!begun) out.writeObjectFieldStart("fields");
+            begun = true;
+            out.writePOJOField(field.name(), values);
         }
-        return fields;
+        if (begun) out.writeEndObject();
     }
 
-    /** What {@link #of} takes for a moment, beside the source's own members. */
+    /** How many times {@link #write} may go through a source. */
+    int passes() {
+        return wanted().size();
+    }
+
+    /** What {@link #write} takes for a moment, beside the source's own members. */
     long treeBytes(byte[] source) {
         return JsonSize.of(partWith(wanted(), source)).treeBytes();
     }

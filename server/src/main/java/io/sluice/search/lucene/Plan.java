@@ -142,12 +142,12 @@ final class Plan {
     /** What its queries take, those of its aggregations included. The request and the schema are not its own. */
     long memoryBytes() {
         return Stream.concat(
-                                Stream.of(hitQuery.whole),
-                                filters.values().stream().map(CompiledQuery::query))
-                        .mapToLong(RamUsageEstimator::sizeOf)
-                        .sum()
-                // A highlighted field has a query of its own, or the search's compiled again.
-                * (1 + request.contents().highlights().size())
+                                        Stream.of(hitQuery.whole),
+                                        filters.values().stream().map(CompiledQuery::query))
+                                .mapToLong(RamUsageEstimator::sizeOf)
+                                .sum()
+                        // A highlighted field has a query of its own, or the search's compiled again.
+                        * (1 + request.contents().highlights().size())
                 // A plan that is remembered claims them no more, so only a modest one may be.
                 + phraseBytes.get();
     }

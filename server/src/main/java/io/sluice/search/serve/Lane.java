@@ -211,7 +211,6 @@ public final class Lane implements AutoCloseable {
             } catch (IOException | RuntimeException | Error e) {
                 result.completeExceptionally(e);
             }
-            memory.close();
             try {
                 cleanup.run();
             } catch (RuntimeException | Error e) {
@@ -219,9 +218,12 @@ public final class Lane implements AutoCloseable {
             }
         }
 
-        /** The meter hears first, or a client's next search could find this one still counted. */
+        /**
+         * The meter hears first, or a client's next search could find this one still counted. So does the budget, or a gatherer on this
+         * node would take this claim for another request's, and tell a search that can never fit to come again.
+         */
         private T measured() throws IOException {
-            try {
+            try (memory) {
                 beat();
                 return work.run(this);
             } finally {

@@ -2,12 +2,15 @@ package io.sluice.rest.document;
 
 import static io.sluice.compare.Dice.json;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.sun.management.ThreadMXBean;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.Errors;
 import io.sluice.rest.RestRequest;
 import io.sluice.write.Document;
 import io.sluice.write.Operations;
@@ -15,7 +18,10 @@ import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GetRequestTest {
@@ -36,6 +42,22 @@ class GetRequestTest {
         assertThat(text.toString()).contains("\"a.name\":[\"north\"]", "\"all\":[\"x\"]");
 
         assertThat(claimed(get("{'a': " + MANY + "}"))).isGreaterThan(20 << 20);
+    }
+
+    @Test
+    void hundredsOfStoredSubfieldsAreRefusedBeforeTheirValuesAreMade() {
+        String subfields = IntStream.range(0, 300)
+                .mapToObj(n -> "'s" + n + "': {'type': 'keyword', 'store': true}")
+                .collect(Collectors.joining(","));
+        GetRequest get = get("{'n': [" + "'a',".repeat(20_000) + "'a']}");
+        get.onSchema(Schema.of(
+                Json.object(), json("{'properties': {'n': {'type': 'keyword', 'fields': {" + subfields + "}}}}")));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        Throwable refusal =
+                catchThrowable(() -> Answers.single(new MemoryBudget(256 << 10).open(), get, null, get::writeFields));
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200 << 20);
+        assertThat(Errors.explain(refusal).status()).isEqualTo(413);
     }
 
     private static long claimed(GetRequest get) {

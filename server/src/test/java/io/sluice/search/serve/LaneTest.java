@@ -41,6 +41,25 @@ class LaneTest {
         }
     }
 
+    /** Or a gatherer on its node takes that memory for another request's, and refuses with a 429 what can never fit. */
+    @Test
+    void aJobHoldsNoMemoryByTheTimeThatItsResultIsSeen() {
+        MemoryBudget budget = new MemoryBudget(1 << 20);
+        try (Lane lane = new Lane("test", 1, 1, 0, Duration.ofMillis(25), budget)) {
+            CompletableFuture<Void> watched = new CompletableFuture<>();
+            CompletableFuture<Long> used = lane.submit(
+                            pulse -> {
+                                pulse.hold(1_000);
+                                watched.join();
+                                return "done";
+                            },
+                            () -> {})
+                    .thenApply(_ -> budget.usedBytes());
+            watched.complete(null);
+            assertThat(used).succeedsWithin(PATIENCE).isEqualTo(0L);
+        }
+    }
+
     @Test
     void aShortQueueIsNotRefusedHoweverLongItStands() throws InterruptedException {
         try (Lane lane = new Lane("test", 1, 0, 3, Duration.ofMillis(1), MemoryBudget.UNLIMITED)) {
