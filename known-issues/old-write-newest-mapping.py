@@ -9,7 +9,7 @@ import zipfile
 
 from harness import CONTROL, QUICK, Cluster, call, verdict
 
-KEPT = "core/src/test/resources/kept-buckets/0.1.0-stricter-mapping.zip"
+KEPT = "core/src/test/resources/kept-buckets/0.1.0-wider-mapping.zip"
 
 with Cluster("--nodes", 1, *QUICK) as c:
     if CONTROL:

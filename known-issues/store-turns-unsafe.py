@@ -1,4 +1,4 @@
-"""A write that is on its way when the store begins to ignore conditions can replace what was acknowledged.
+"""A store that begins to ignore conditions for only some keys passes every test, and can lose what was acknowledged.
 
 Two nodes create an index each. The first one's catalog lands last, and replaces the second's.
 """
@@ -13,10 +13,14 @@ with Cluster("--nodes", 2, *QUICK) as c:
         "keyPattern": "^catalog$",
         "hold": True,
     }
-    c.faults({"rules": [held]})
+    unsafe = {
+        "keyPattern": "^catalog$",
+        "quirks": [] if CONTROL else ["ignoredConditions"],
+    }
+    c.faults({"rules": [{**held, **unsafe}]})
     late = c.in_background("PUT", "/late?wait_for_active_shards=0", node="node-1")
     c.ok("PUT", "/items/_doc/1", {}, node="node-2")
-    c.faults({} if CONTROL else {"quirks": ["ignoredConditions"]})
+    c.faults({"rules": [unsafe]})
     late.result()
     c.faults({})
     c.down()

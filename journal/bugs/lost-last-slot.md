@@ -10,6 +10,8 @@
 A takeover asks them while it seals the head, and fills a free slot below their count with the marker of a lost one. The shard then stops, health names the key, and the slot can be put back or [given up](damaged-slot-no-way-out.md).
 A witness only ever gives a lower bound, and the marker is written with `If-None-Match`, so it cannot raise a false alarm. Deleting an index can seal a writer too, so it asks as well.
 
+An independent test of this put a bucket back by a minute, and the takeover wrote its 600 markers one by one, red and silent for as long again. They now go side by side. A tail of over 2,048 slots, which shows that the head went back too, gets one.
+
 | Also considered | Against it |
 |---|---|
 | An empty slot after the last, or the count in the head | More requests, and a store that loses its newest writes loses that one first |

@@ -16,6 +16,8 @@ A deletion by query would take the wrong matches, and a merge that met rot after
 | `_delete_by_query` | The segments with matches, after choosing, for up to 5 s. Each chosen sequence number is compared with the stored one |
 | A change in place | It is dropped as outdated only on the stored sequence number, not on the doc value |
 
+We first took every id to have one document, kept with its term. An independent test of the change doubled an id that a flush held twice, whose postings are in another part. A segment with such ids now has that part checked too.
+
 **What remains.** A search is served from rotten terms, postings, points or doc values until the patrol comes. We built the checked reader for ids and did not extend it: it copies and sums a KB for each byte that is read, and searches read doc values and postings a few bytes at a time, millions of times.
 The kernel tells nobody when it reads a page again, so checking once for each page is not open to a process either.
 

@@ -80,6 +80,7 @@ public final class Snapshots {
             requireRoom(catalog, name);
             indices.clear();
             indices.addAll(choice.apply(catalog));
+            indices.forEach(index -> index.definition().requireWhole());
             List<String> names = indices.stream().map(IndexMetadata::name).toList();
             int shards = indices.stream().mapToInt(IndexMetadata::shards).sum();
             return catalog.with(catalog.holds()

@@ -55,12 +55,15 @@ public final class Seals {
      */
     SealedLog sealLog(Head head, long memoryBytes, CompletableFuture<Long> witnessed) {
         String writer = head.writer();
+        LostTail tail = new LostTail(fibers, witnessed);
         LaterSlots later = new LaterSlots(fibers, requests, writer);
         return new LogSurvey(fibers, requests, writer, head.logStart(), memoryBytes)
                 .run(Long.MAX_VALUE, (slot, reads) -> {
+                    boolean proven = later.proveStored(slot, reads);
                     // Cleanup notes the log's end in the head before it deletes a slot.
-                    boolean lost = (later.proveStored(slot, reads) || slot < fibers.await(witnessed))
+                    boolean lost = (proven || tail.beginsAt(slot))
                             && Stored.head(requests, writer).value().logEnd() == Head.LOG_OPEN;
+                    if (lost && !proven) tail.markFrom(slot, each -> tryFill(writer, each, LogSlot.lost()));
                     return tryFill(writer, slot, lost ? LogSlot.lost() : LogSlot.SEAL.encode());
                 });
     }

@@ -107,6 +107,20 @@ final class LostSlotTest {
     }
 
     @Test
+    void aBucketThatHasGoneFarBackGetsOneMarker() {
+        writeLog(4, slot -> slot);
+        SealedLog log = seal(20_000);
+        assertThat(log.range().to()).isEqualTo(5);
+        assertThatThrownBy(() -> replay(log)).hasMessageContaining(Keys.log(DEAD, 4) + " is damaged");
+    }
+
+    @Test
+    void aLongLostTailIsMarkedWhole() {
+        writeLog(4, slot -> slot);
+        assertThat(seal(600).range().to()).isEqualTo(600);
+    }
+
+    @Test
     void onlyTheSlotsThatWereGivenUpAreLeftOut() {
         writeLog(6, slot -> slot);
         store.remove(Keys.log(DEAD, 1));

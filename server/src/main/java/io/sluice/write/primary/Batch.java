@@ -239,7 +239,7 @@ final class Batch {
     private Outcome amend(Operation operation, Decision.Amend amend, long term) throws IOException {
         Revision revision = nextRevision(amend.version(), term);
         documents.amend(operation.id(), amend.place(), revision, amend.edits());
-        written.add(Logged.amended(operation.id(), revision, amend.edits()));
+        written.add(Logged.amended(operation.id(), revision, amend.edits(), amend.editedSeqNo()));
         return outcome(operation, Outcome.Result.UPDATED, revision, amend.source());
     }
 

@@ -55,7 +55,7 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
         Condition condition = operation.condition();
         if (!condition.allows(held.document())) return new Decision.Answer(condition.conflictWith(held.document()));
         try {
-            return new Decision.Amend(held.place(), condition.versionAfter(held.document()), null, edits);
+            return new Decision.Amend(held.place(), held.seqNo(), condition.versionAfter(held.document()), null, edits);
         } catch (SluiceException e) {
             return new Decision.Answer(new Outcome.Failed(e));
         }
@@ -165,12 +165,12 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
         Document current = documentOf(held);
         long version = operation.condition().versionAfter(current);
         if (held != null && edits != null && isCurrent(held))
-            return new Decision.Amend(held.place(), version, source, edits);
+            return new Decision.Amend(held.place(), held.seqNo(), version, source, edits);
         return switch (DocumentParser.parse(schema, operation.id(), source)) {
             case ParsedDocument.Fields(var fields) -> {
                 IndexedBy today = indexedBy(schema, source.length, fields);
                 if (held != null && edits != null && held.indexedBy().shape() == today.shape())
-                    yield new Decision.Amend(held.place(), version, source, edits);
+                    yield new Decision.Amend(held.place(), held.seqNo(), version, source, edits);
                 Result result = exists(current) ? Result.UPDATED : Result.CREATED;
                 yield new Decision.Write(result, version, routing, source, fields, today);
             }

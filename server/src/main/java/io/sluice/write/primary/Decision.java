@@ -35,7 +35,8 @@ sealed interface Decision {
      *
      * @param source null if nobody needs it
      */
-    record Amend(@Nullable Place place, long version, byte @Nullable [] source, List<Edit> edits) implements Decision {}
+    record Amend(@Nullable Place place, long editedSeqNo, long version, byte @Nullable [] source, List<Edit> edits)
+            implements Decision {}
 
     /** A write that has to wait until the mapping has its new fields. */
     record NeedsMapping(String id, long version, @Nullable String routing, byte[] source, ObjectNode addition)

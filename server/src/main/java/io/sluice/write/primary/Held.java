@@ -20,6 +20,10 @@ record Held(
         return document == null ? null : new Held(document, new IndexedBy(IndexedBy.NEVER_CURRENT, 0), null);
     }
 
+    long seqNo() {
+        return document.revision().seqNo();
+    }
+
     Held amendedBy(@Nullable Amendment later) {
         if (later == null) return this;
         Revision revision = new Revision(later.version(), later.seqNo(), later.primaryTerm());

@@ -54,7 +54,8 @@ final class Ledger {
         receipts.add(record.stamp(), record.receipt(), nowMillis);
         for (Logged write : record.written()) {
             Document document = write.document();
-            markers.record(document, nowMillis);
+            // Edits need a document, so they outdate no marker, and must not if a replay gives them up.
+            if (write.edits() == null) markers.record(document, nowMillis);
             maxSeqNo = document.revision().seqNo();
         }
     }

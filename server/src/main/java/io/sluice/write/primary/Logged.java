@@ -13,18 +13,22 @@ import org.jspecify.annotations.Nullable;
  * One write as the log holds it: a whole document, a delete, or just the edits that amend a document.
  *
  * @param document with edits, it has only its id and revision, and an empty source
+ * @param editedSeqNo of the write that the edits were made to, or {@link #UNKNOWN}
  */
-record Logged(Document document, @Nullable List<Edit> edits) {
+record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo) {
+    /** Release 0.2.0 did not note it. */
+    private static final long UNKNOWN = -1;
+
     private static final int DELETED = 0;
     private static final int WHOLE = 1;
     private static final int AMENDED = 2;
 
     static Logged whole(Document document) {
-        return new Logged(document, null);
+        return new Logged(document, null, UNKNOWN);
     }
 
-    static Logged amended(String id, Revision revision, List<Edit> edits) {
-        return new Logged(new Document(id, revision, null, new byte[0]), edits);
+    static Logged amended(String id, Revision revision, List<Edit> edits, long editedSeqNo) {
+        return new Logged(new Document(id, revision, null, new byte[0]), edits, editedSeqNo);
     }
 
     static Logged readFrom(Decoder in) {
@@ -34,7 +38,14 @@ record Logged(Document document, @Nullable List<Edit> edits) {
         return switch (in.count()) {
             case DELETED -> whole(new Document(id, revision, routing, null));
             case WHOLE -> whole(new Document(id, revision, routing, in.bytes()));
-            case AMENDED -> amended(id, revision, new Decoder(in.bytes()).list(Logged::readEdit));
+            case AMENDED -> {
+                Decoder change = new Decoder(in.bytes());
+                yield amended(
+                        id,
+                        revision,
+                        change.list(Logged::readEdit),
+                        change.remaining() == 0 ? UNKNOWN : change.number() - 1);
+            }
             default -> throw new CorruptDataException("unknown kind of write in a log record");
         };
     }
@@ -45,7 +56,10 @@ record Logged(Document document, @Nullable List<Edit> edits) {
         byte[] source = document.source();
         if (edits != null)
             out.number(AMENDED)
-                    .bytes(new Encoder().list(edits, Logged::writeEdit).toBytes());
+                    .bytes(new Encoder()
+                            .list(edits, Logged::writeEdit)
+                            .number(editedSeqNo + 1)
+                            .toBytes());
         else if (source != null) out.number(WHOLE).bytes(source);
         else out.number(DELETED);
     }

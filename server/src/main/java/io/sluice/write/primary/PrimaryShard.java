@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
@@ -98,12 +99,16 @@ final class PrimaryShard implements Primary {
         var _ = mappings.refresh();
         Ledger ledger = new Ledger(base, host.scheduler().millis());
         IndexMetadata index = mappings.index();
+        String damage = index == null ? null : index.definition().damage();
+        // It could take no write here, and another node may still have the definition.
+        if (damage != null) throw new CorruptDataException(damage);
         if (index != null) ledger.usedMapping(index.mappingVersion());
         ShardWriter writer = storage.openWriter(term, base, Analyzers.KEYWORD, link);
         PrimaryShard primary = new PrimaryShard(term, storage, writer, ledger, link, host);
         try {
             ledger.markers().open(writer.markerFiles());
         } catch (IOException | RuntimeException e) {
+            writer.fail(e);
             IOUtils.closeWhileHandlingException(writer);
             throw e;
         }
@@ -240,7 +245,7 @@ final class PrimaryShard implements Primary {
         } catch (IOException | RuntimeException | Error e) {
             torn = true;
             stop();
-            link.fail(e);
+            writer.fail(e);
             throw new IOException("the primary failed while it applied a batch: " + e, e);
         }
     }

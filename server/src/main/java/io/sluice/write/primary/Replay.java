@@ -70,7 +70,7 @@ final class Replay {
                 if (ledger.hasGap() && write.edits() != null) {
                     apply(steps, documents, memory, budget);
                     steps.clear();
-                    if (!followsItsDocument(write.document(), documents)) continue;
+                    if (!followsItsDocument(write, documents)) continue;
                 }
                 steps.add(new Step(write, mapping, named == null));
             }
@@ -85,11 +85,11 @@ final class Replay {
     }
 
     /** Edits that were made to a lost version of a document are lost with it. On another they would give one that never was. */
-    private static boolean followsItsDocument(Document amended, ShardDocuments documents) throws IOException {
-        Document present = documents.find(amended.id(), false);
-        if (present != null
-                && present.revision().version() + 1 == amended.revision().version()) return true;
-        LOG.warn("the change to [{}] is given up, since it may build on a write that was", amended.id());
+    private static boolean followsItsDocument(Logged change, ShardDocuments documents) throws IOException {
+        String id = change.document().id();
+        Document present = documents.find(id, false);
+        if (present != null && present.revision().seqNo() == change.editedSeqNo()) return true;
+        LOG.warn("the change to [{}] is given up, since it may build on a write that was", id);
         return false;
     }
 

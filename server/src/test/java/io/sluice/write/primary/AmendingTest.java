@@ -110,6 +110,35 @@ class AmendingTest {
     }
 
     @Test
+    void externalVersionsDoNotDecideWhichEditsOutliveAGap() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
+            rig.write(index("jumps", "{'price':1}", Operations.external(10)), index("repeats", "{'price':1}"));
+            rig.publish();
+            rig.write(index("repeats", "{'sale':2,'price':2}", new Condition(Condition.Kind.EXTERNAL_GTE, 1, 0)));
+            assertThat(amends(rig, index("jumps", "{'price':2}", Operations.external(20))))
+                    .isTrue();
+            assertThat(amends(rig, update("repeats", "{'sale':3}"))).isTrue();
+            rig.failOverWithout(1);
+            assertThat(rig.get("jumps")).isEqualTo("v20 s3 t1 {'price':2}");
+            assertThat(rig.get("repeats")).isEqualTo("v1 s1 t1 {'price':1}");
+        }
+    }
+
+    @Test
+    void anEditThatIsGivenUpLeavesAnEarlierDeleteInForce() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
+            rig.write(Operations.delete("a", Operations.external(100)));
+            rig.publish();
+            rig.write(index("a", "{'price':1}", Operations.external(101)));
+            assertThat(amends(rig, index("a", "{'price':2}", Operations.external(102))))
+                    .isTrue();
+            rig.failOverWithout(1);
+            assertThat(rig.write(index("a", "{}", Operations.external(40))).getFirst())
+                    .startsWithIgnoringCase("conflict");
+        }
+    }
+
+    @Test
     void aNewMappingIndexesAgainOnlyTheDocumentsThatItWouldIndexOtherwise() throws IOException {
         try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
             rig.write(index("red", LISTING), index("plain", "{'price':1}"));

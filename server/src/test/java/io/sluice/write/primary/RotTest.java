@@ -21,7 +21,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -52,11 +54,12 @@ final class RotTest {
             rig.write(IntStream.range(0, documents)
                     .mapToObj(n -> index("" + n, "{}"))
                     .toArray(Operation[]::new));
+            rig.write(index("7", "{'tag':'again'}"));
             rig.publish();
             try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
                 LeafReader segment = view.reader().leaves().getFirst().reader();
-                assertThat(segment.maxDoc()).isEqualTo(documents);
-                int right = find(segment, "7");
+                assertThat(segment.maxDoc()).isEqualTo(documents + 1);
+                List<Integer> right = find(segment, "7");
                 ByteBuffer bytes = map(largestSegment());
                 int refused = 0;
                 for (int at = 0; at < bytes.limit(); at++) {
@@ -73,9 +76,11 @@ final class RotTest {
         }
     }
 
-    private static int find(LeafReader segment, String id) throws IOException {
+    private static List<Integer> find(LeafReader segment, String id) throws IOException {
         PostingsEnum docs = segment.postings(new Term(MetadataFields.ID, id), PostingsEnum.NONE);
-        return docs == null ? -1 : docs.nextDoc();
+        List<Integer> found = new ArrayList<>();
+        while (docs != null && docs.nextDoc() != PostingsEnum.NO_MORE_DOCS) found.add(docs.docID());
+        return found;
     }
 
     @Test

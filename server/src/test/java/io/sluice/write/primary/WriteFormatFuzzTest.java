@@ -32,7 +32,7 @@ class WriteFormatFuzzTest {
     @Test
     void amendmentsInTheLog() {
         Encoder out = new Encoder();
-        Logged.amended("a", new Revision(2, 300, 1), List.of(new Amendment.Edit("ship.days", -5, "\"-5\"", true)))
+        Logged.amended("a", new Revision(2, 300, 1), List.of(new Amendment.Edit("ship.days", -5, "\"-5\"", true)), 7)
                 .writeTo(out);
         Fuzzer.run(List.of(out.toBytes()), bytes -> Logged.readFrom(new Decoder(bytes)));
     }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * make a write double a document, pass a version check or delete the wrong one, and that would outlive the disk.
  */
 final class CheckedIds extends FieldsProducer {
-    /** An id has one document, whose number is kept with the term. */
     private static final Set<String> TERM_PARTS = Set.of("tim", "tip", "lean");
 
     /** A look-up jumps about, and checks each block that it touches. */
@@ -52,11 +51,16 @@ final class CheckedIds extends FieldsProducer {
     private synchronized FieldsProducer openChecked() throws IOException {
         FieldsProducer open = checked;
         if (open != null) return open;
+        // The number of an id's only document is kept with its term. A flush may also hold the versions that it
+        // replaced.
+        Terms ids = plain.terms(MetadataFields.ID);
+        boolean repeats = ids != null && ids.getSumDocFreq() > ids.size();
         Directory checking = new FilterDirectory(state.directory) {
             @Override
             public IndexInput openInput(String name, IOContext context) throws IOException {
                 IndexInput part = in.openInput(name, context);
-                return TERM_PARTS.contains(String.valueOf(IndexFileNames.getExtension(name)))
+                String kind = String.valueOf(IndexFileNames.getExtension(name));
+                return TERM_PARTS.contains(kind) || (repeats && kind.equals("doc"))
                         ? CheckedInput.over(part, state.segmentInfo, name, BLOCK_BYTES)
                         : part;
             }
