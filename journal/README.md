@@ -90,6 +90,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Search tails on two cores](two-core-tails.md): downloads, network threads and pauses on 48 machines, and what a run on 300 needs.
 - [The second run on 300 machines](three-hundred-machines.md): every steady search answered, and the cause of each miss that is left.
 - [A million listings a shard](large-shards-on-machines.md): twelve machines with memory for half the index, and the faults that only they showed.
+- [The misses of many machines, tried on one](load-on-one-machine.md): what showed, and what did not.
 
 ## Checking and measuring
 
@@ -105,45 +106,67 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 
 Each file says who found the bug, how it showed, its cause, its fix and its test. The finders were models.
 
+- [A node that knew it was absent acknowledged changes](bugs/absent-node-acknowledges.md)
 - [A node that had not joined acknowledged changes that it told to nobody](bugs/acknowledged-before-joining.md)
 - [An acknowledged move was never made](bugs/acknowledged-move-was-dropped.md)
+- [The filters of aliases filled the heap](bugs/alias-filters-end-nodes.md)
 - [An alias or pattern got a 404 when one index behind it was deleted](bugs/alias-loses-index-404.md)
 - [Four more ways for one text or source to fill the heap](bugs/analysis-siblings.md)
+- [A backup bucket took no copy once a cluster had started on it, and had no limit](bugs/backup-refuses-after-a-look.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
 - [`>5` on a query string's default field was taken for a word](bugs/bare-comparison-was-a-word.md)
 - [A boolean's sort value was refused as text](bugs/boolean-search-after-text.md)
 - [A boosted `min_score` had hits, but a total of 0 and empty facets](bugs/boost-dropped-from-min-score.md)
 - [A node with an older mapping showed buckets as those of an unmapped field](bugs/buckets-shown-by-old-mapping.md)
 - [A bulk went on after a 429](bugs/bulk-after-a-429.md)
+- [A second `synonym_graph` filter reads its rules without the first](bugs/chained-synonyms.md)
+- [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
 - [`export` and `load` waited for ever on a connection that fell silent inside an answer](bugs/command-waits-for-half-an-answer.md)
 - [`status` and the other commands failed or stood with one node hung](bugs/commands-and-a-hung-node.md)
 - [A node without the store became the controller](bugs/controller-without-the-store.md)
 - [`copy-snapshot` did not check the manifests that it copied](bugs/copy-leaves-manifest-unchecked.md)
 - [`copy-snapshot` reported success for a backup that could not be restored](bugs/copy-trusts-present-objects.md)
+- [A store request waited for ever for its credentials](bugs/credentials-hang.md)
 - [Copies of one checkpoint scored a `cross_fields` query differently](bugs/cross-fields-copies-differed.md)
+- [A crowd of large requests could all be refused](bugs/crowd-all-refused.md)
+- [A damaged owner record or head outlived its deleted index](bugs/damage-outlives-its-index.md)
+- [One damaged definition kept every node from starting](bugs/damaged-definition-stops-cluster.md)
+- [The only way past a damaged log slot deleted the whole index](bugs/damaged-slot-no-way-out.md)
+- [A damaged snapshot record keeps every shard's garbage](bugs/damaged-snapshot-keeps-garbage.md)
 - [A number for a date was read as milliseconds, whatever the field's format](bugs/date-number-read-as-millis.md)
 - [`YYYY-MM-DD` read 5 March as 5 January, and `yyyy-QQ` every quarter as the first](bugs/date-pattern-slips.md)
 - [`_delete_by_query` answers 409 after it has deleted documents](bugs/delete-by-query-409.md)
 - [`_delete_by_query` deleted 13 documents where a search showed 5](bugs/delete-by-query-drops-boost.md)
 - [`_delete_by_query` deleted documents that did not match](bugs/delete-by-query-grows.md)
+- [A page of `_delete_by_query` landed after its alias had changed](bugs/delete-by-query-last-page.md)
 - [`_delete_by_query` emptied the index that its alias had left](bugs/delete-by-query-old-alias.md)
 - [With no controller, deleting one index stopped the writes of all others](bugs/deletion-without-a-controller.md)
 - [One document on an n-gram field ended its primary](bugs/document-ends-every-node.md)
+- [A query of only exclusions matched nothing when two of them were equal](bugs/equal-exclusions-match-nothing.md)
 - [An expired delete marker can return after a failover](bugs/expired-marker-returns.md)
 - [One accepted document failed the export of its index](bugs/export-deep-document.md)
+- [`export` failed on documents of 40 KB](bugs/export-page-too-large.md)
 - [A filter aggregation on `now` kept its first answer](bugs/filter-aggregation-froze-now.md)
 - [Paging by score skipped hits when a filter required a searched word](bugs/filter-changed-rounding.md)
+- [The first segments of many wide shards filled the heap](bugs/first-segments-end-node.md)
+- [Four fuzzy words could not be highlighted on a wide index](bugs/fuzzy-highlight-refused.md)
 - [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)
 - [Gets with `stored_fields` ended a node](bugs/get-stored-fields-ends-node.md)
 - [The rest of a gzip input was dropped in silence](bugs/gzip-silent-end.md)
 - [Health stayed green with no controller, and a cut-off node stayed ready](bugs/health-and-readiness-without-a-controller.md)
 - [The high-level Java client's multi-gets found nothing, and its creates were refused](bugs/high-level-client-stand-ins.md)
 - [The Java clients threw on a missing index's error, and on `_stats`](bugs/java-clients-cannot-read-answers.md)
+- [A query string's `analyzer` lowercases a prefix on a keyword](bugs/keyword-prefix-analyzer.md)
+- [Reported lag was too low for a replica that heard late](bugs/lag-counted-from-hearing.md)
 - [A damaged file of 32 MiB or more was served after a restart](bugs/large-file-served-unchecked.md)
+- [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
 - [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
 - [`load` doubled, overwrote or revived an item after it had skipped a line for its id](bugs/load-after-a-skipped-line.md)
 - [`load` could not be run again through an alias of two indices](bugs/load-again-through-alias.md)
+- [Behind a balancer, a try that `load` had given up can still overwrite a later line](bugs/load-behind-balancer.md)
+- [`load` cut `10.99` to 10 and exited with 0](bugs/load-cuts-fractions.md)
 - [`load` let a later line decide a new field's type](bugs/load-object-of-nulls.md)
+- [`load` misses a cut fraction that is quoted or copied](bugs/load-quoted-fraction.md)
 - [`load` lost one of two exported documents with one id, and exited with 0](bugs/load-skips-twin-id.md)
 - [`load` turned half a surrogate pair in an id into `?`](bugs/load-surrogate-id.md)
 - [`load` exited with 0, and a try that it had given up then overwrote a later line](bugs/load-try-in-doubt.md)
@@ -151,12 +174,16 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Long field names ended every node](bugs/long-field-names.md)
 - [A sort by long keywords ended a node](bugs/long-keywords-sort.md)
 - [`min_doc_count: 0` over long keywords ended a node](bugs/long-keywords-terms.md)
+- [One long phrase on a wide index ended a node](bugs/long-phrase-ends-nodes.md)
 - [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
 - [Raising `refresh_interval` made a healthy shard refuse writes](bugs/longer-refresh-refused-writes.md)
 - [A bucket that had lost its catalog was taken for an empty one](bugs/lost-catalog-starts-anew.md)
+- [A store that lost a log's last slots lost their writes in silence](bugs/lost-last-slot.md)
+- [Under a cap far below the need, replicas refuse searches (open)](bugs/low-cap-refuses.md)
 - [One call with 30,000 alias actions held up every new field](bugs/many-aliases.md)
 - [Creating 1,000 shards got a healthy writer deposed](bugs/many-shards-deposed-a-writer.md)
 - [`PUT _mapping` took changes that spoil stored values](bugs/mapping-update-spoils-values.md)
+- [Rot in a file of delete markers was copied under a fresh checksum](bugs/marker-rot-kept.md)
 - [A large merge was published that no replica had checked](bugs/merge-unchecked-after-outage.md)
 - [A multi-get of 70 KB ended a node](bugs/mget-copies-url-lists.md)
 - [On MinIO, a primary that falls silent inside a conditional PUT stalls its failover](bugs/minio-lock-stalls-failover.md)
@@ -166,13 +193,20 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A moving copy was dropped as soon as its replacement died](bugs/move-dropped-the-old-copy.md)
 - [A planned move held writes while the shard flushed](bugs/move-waited-for-a-flush.md)
 - [One bad value failed a whole `_msearch`](bugs/msearch-fails-whole.md)
+- [`terms` and `cardinality` merge -0.0 with 0.0](bugs/negative-zero.md)
+- [An answer that could never fit got a 500 or a 429](bugs/no-room-wrong-status.md)
 - [A 404 or 412 that a request cannot have ended the process](bugs/odd-store-error-ends-node.md)
 - [Refuted: a restore could make documents of 0.1.0 pass for current](bugs/old-documents-taken-for-current.md)
 - [Documents of 0.1.0 sorted as infinitely far by a subfield or a `copy_to` target](bugs/old-places-sorted-as-far.md)
 - [Each page of an older scroll compiled its mapping again for every shard](bugs/old-view-recompiles.md)
+- [A write that 0.1.0 left unpublished is replayed by the newest mapping](bugs/old-write-newest-mapping.md)
 - [One key that could not be deleted or read stopped all cleanup](bugs/one-bad-key-stops-cleanup.md)
+- [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
+- [Moves and drains were forgotten in a restart of the whole cluster](bugs/orders-forgotten-in-a-restart.md)
 - [One unreadable owner record stopped the searches of a writer's other shards](bugs/owner-read-stops-searches.md)
+- [A search that allowed partial results got a 503 when its terms came late](bugs/partial-search-late-terms.md)
 - [A search that allowed partial results waited 30 s and then gave no part](bugs/partial-search-waits-for-silent-node.md)
+- [Connections that sent probes and read nothing ended a node](bugs/pipelined-requests.md)
 - [The aggregations of a point in time followed the newest mapping](bugs/point-in-time-aggregations-new-mapping.md)
 - [Sixty points in time used up the memory mappings of a node](bugs/points-in-time-exhaust-mappings.md)
 - [One accepted number made `pretty` and `filter_path` a 500](bugs/pretty-huge-exponent.md)
@@ -181,17 +215,24 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`*,*,…` in an `_msearch` header took memory without bound](bugs/repeated-wildcards.md)
 - [A replaced node woke and served beside its twin](bugs/replaced-node.md)
 - [Acknowledged writes ended each node that replayed them](bugs/replay-ends-every-node.md)
+- [A planned restart reset connections](bugs/restart-resets-connections.md)
 - [A waiting restore answered 200 with no shard restored](bugs/restore-answers-200-early.md)
+- [A write landed by an alias's old meaning after a restore had changed it](bugs/restore-skips-barrier.md)
 - [A restore by the high-level client left out a snapshot's closed indices](bugs/restore-skips-closed.md)
 - [A restore dropped an alias, or refused a sound snapshot for one](bugs/restore-spoils-aliases.md)
 - [A restore of a damaged snapshot never answered](bugs/restore-waits-for-ever.md)
 - [A retry that was held up for ten minutes could apply twice](bugs/retry-held-for-ten-minutes.md)
+- [Rot in terms or doc values could outlive its disk](bugs/rot-became-permanent.md)
 - [A chain of token filters ended a node, or never ended](bugs/runaway-analysis.md)
+- [A long scroll had too many ids to clear it with](bugs/scroll-ids-without-end.md)
 - [A scroll ended early or repeated hits when its mapping changed](bugs/scroll-new-mapping.md)
+- [A scroll whose second page was lost got a 404 when it asked again](bugs/scroll-second-page.md)
 - [A scroll skipped a page when a request was sent again](bugs/scroll-skips-page.md)
 - [One search ended each node that had a copy](bugs/search-ends-every-copy.md)
 - [A search with `timeout=1s` waited up to 60 s](bugs/search-outlasts-timeout.md)
+- [A second cluster started beside one that had no controller](bugs/second-cluster-unnoticed.md)
 - [A merge waited for ever after its replica moved](bugs/shared-dictionary-stops-merge.md)
+- [A list that many analyzers named was compiled for each](bugs/shared-lists-compiled-again.md)
 - [Silent connections shut out every user, or held the whole budget](bugs/silent-clients.md)
 - [A slow name server had healthy nodes taken for dead](bugs/slow-name-server.md)
 - [Ten small answers differed from OpenSearch's](bugs/small-differences.md)
@@ -200,25 +241,36 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A returning replica never served, since its stale view filled the disk](bugs/stale-view-fills-disk.md)
 - [`lamp for*` found nothing](bugs/starred-stop-word-emptied-query.md)
 - [A client that read a large answer steadily was cut off](bugs/steady-reader-cut-off.md)
+- [A store that turned unsafe lost writes until its next test](bugs/store-turns-unsafe.md)
 - [Settings were stored with other text than was accepted](bugs/stored-settings-differ.md)
 - [Two copies that could not be loaded held up every drain](bugs/stuck-moves-blocked-drains.md)
 - [One shard whose upload kept failing stopped every index on its writer](bugs/stuck-upload-stopped-its-writer.md)
 - [A bucket with versioning suspended kept a marker for every deleted object](bugs/suspended-versioning-keeps-markers.md)
 - [An alias swap failed an item because another index had its id](bugs/swap-fails-item-with-shared-id.md)
 - [A phrase with synonyms lost the gaps of its stop words](bugs/synonym-phrase-lost-gaps.md)
+- [One key that got 503 SlowDown stopped every other index](bugs/throttled-key-stops-node.md)
 - [Searches that waited for a token starved replication](bugs/token-waits-stall-node.md)
+- [A replaced process answered without a refreshed write](bugs/twin-missed-a-refresh.md)
 - [A second cluster started on a bucket in use](bugs/two-clusters-one-bucket.md)
+- [One partition gave two controllers, and each side used old aliases](bugs/two-controllers.md)
+- [Health said nothing of a definition that did not compile](bugs/uncompilable-definition-unreported.md)
+- [Analysis that yields little stopped a shard for minutes](bugs/uncounted-analysis-stalls-writes.md)
 - [Four differences from OpenSearch were meant, but not listed](bugs/unlisted-differences.md)
 - [A node ran without the flag that keeps JDK 25 from dropping locks](bugs/unsafe-compiler-flag.md)
 - [An update dropped a number that was the same double as the old one](bugs/update-drops-close-decimal.md)
 - [An update of a large array ended its primary, and then the next](bugs/update-ends-every-node.md)
 - [An update made rot on the primary's disk permanent](bugs/update-keeps-damage.md)
 - [A new node upgraded the bucket beside running old ones](bugs/upgrade-beside-old-nodes.md)
+- [Two fixes changed what an old index's definition meant](bugs/upgrade-changes-readings.md)
 - [`verify` called a sound bucket damaged when the store refused its keys](bugs/verify-calls-refusal-damage.md)
 - [`verify` passed a damaged definition or list of borrowed objects](bugs/verify-misses-needed-objects.md)
+- [Cleanup undid its own deletes in a bucket that had had versioning](bugs/versioned-objects-came-back.md)
+- [The watch over files took a failed open for damage](bugs/watch-takes-failed-open-for-damage.md)
+- [Dates with week fields were misread when two threads parsed at once](bugs/week-dates-race.md)
 - [Searches at once over different wide indices ended a node](bugs/wide-searches-end-node.md)
 - [Small segments of a wide index filled the heap](bugs/wide-segments-end-node.md)
 - [A woken or cut-off node read by an old alias](bugs/woken-node-old-catalog.md)
+- [A writer that ended while there was no controller stayed down](bugs/writer-ends-without-a-controller.md)
 - [Writes landed after a close, block or alias swap was acknowledged](bugs/writes-after-a-close.md)
 - [Wrong passwords kept out every user whom a node had not yet seen](bugs/wrong-passwords-lock-out.md)
 

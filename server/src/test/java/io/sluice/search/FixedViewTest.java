@@ -173,5 +173,10 @@ class FixedViewTest {
         assertThat(partial.path("timed_out").asBoolean()).isTrue();
         assertThat(partial.at("/_shards/failed").asInt()).isEqualTo(2);
         assertThat(ids(partial)).isEmpty();
+        for (int i = 0; i < 20; i++)
+            assertFails(
+                    client.request("search", "scroll=1m&timeout=5ms&allow_partial_search_results=true", excluding),
+                    503,
+                    "no time was left");
     }
 }

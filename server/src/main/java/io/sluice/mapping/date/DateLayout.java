@@ -89,8 +89,11 @@ sealed interface DateLayout {
     record Calendar(DateTimeFormatter parser, DateTimeFormatter printer, boolean readsQuarter) implements DateLayout {
         private static final String SECONDS = "uuuu-MM-dd'T'HH:mm:ss";
         private static final String BASIC_SECONDS = "uuuuMMdd'T'HHmmss";
-        /** The root locale's names with ISO 8601's weeks, which are Germany's. Its own weeks start on Sunday. */
-        private static final Locale ISO_WEEKS = Locale.forLanguageTag("und-u-rg-dezzzz");
+        /**
+         * The root locale's names with ISO 8601's weeks, which are Germany's. Its own weeks start on Sunday. The region must not be
+         * given as an {@code rg} extension, which the JDK resolves through a builder that threads share without a lock.
+         */
+        private static final Locale ISO_WEEKS = Locale.of("", "DE");
 
         static Calendar of(String pattern) {
             return of(pattern, false);

@@ -44,8 +44,8 @@ public final class Gatherer {
         if (underWay.get() >= MAX_UNDER_WAY)
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("this node has " + MAX_UNDER_WAY + " searches under way"));
-        if (search.allowPartial() && !search.timeLeft().isPositive())
-            return CompletableFuture.completedFuture(unasked(search));
+        if (!search.timeLeft().isPositive())
+            return CompletableFuture.completedFuture(search).thenApply(Gatherer::unasked);
         Run run = new Run(search);
         underWay.incrementAndGet();
         run.result.whenComplete((_, _) -> underWay.decrementAndGet());

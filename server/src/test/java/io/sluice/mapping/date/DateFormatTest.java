@@ -4,10 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DateFormatTest {
+    @Test
+    void threadsReadAndPrintWeeksAlike() {
+        DateFormat format = DateFormat.of("YYYY-'W'ww-e");
+        long wednesday = Instant.parse("2026-03-04T00:00:00Z").toEpochMilli();
+        assertThat(IntStream.range(0, 200_000)
+                        .parallel()
+                        .filter(_ -> format.parse("2026-W10-3", ZoneOffset.UTC, false) != wednesday
+                                || !format.print(wednesday, ZoneOffset.UTC).equals("2026-W10-3"))
+                        .count())
+                .isZero();
+    }
+
     @ParameterizedTest
     @CsvSource(textBlock = """
             YYYY-MM-dd,                       2024-03-15,               2024-03-15T00:00:00Z
