@@ -170,6 +170,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`load` lost one of two exported documents with one id, and exited with 0](bugs/load-skips-twin-id.md)
 - [`load` turned half a surrogate pair in an id into `?`](bugs/load-surrogate-id.md)
 - [`load` exited with 0, and a try that it had given up then overwrote a later line](bugs/load-try-in-doubt.md)
+- [The log can pass its limit by a batch for each shard](bugs/log-passes-its-limit.md)
 - [A `copy_to` target that could not be a field held up its bulks](bugs/long-copy-to-stalls.md)
 - [Long field names ended every node](bugs/long-field-names.md)
 - [A sort by long keywords ended a node](bugs/long-keywords-sort.md)
