@@ -9,6 +9,7 @@ import io.sluice.index.LocalCopies;
 import io.sluice.load.LoadMeter;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
+import io.sluice.runtime.Clock;
 import io.sluice.search.answer.Answers;
 import io.sluice.search.gather.CopyChooser;
 import io.sluice.search.gather.Gatherer;
@@ -69,7 +70,8 @@ public final class SearchService implements AutoCloseable {
         this.bodies = new SearchBodies(memory.bodies());
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
         Reception reception = new Reception(local, lanes.load());
-        this.peers = new Peers(cluster, transport, reception, this::afterOneTick, System::nanoTime, meters);
+        this.peers =
+                new Peers(cluster, transport, reception, this::afterOneTick, System::nanoTime, Clock.SYSTEM, meters);
         CopyChooser chooser = new CopyChooser(
                 cluster, copies, peers, () -> ThreadLocalRandom.current().nextLong());
         this.schemas = schemas;

@@ -4,7 +4,6 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.load.Quote;
-import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.gather.FanOut.Purpose;
 import io.sluice.search.gather.FanOut.Role;
@@ -45,7 +44,7 @@ final class Attempt implements Peers.Listener {
     private final Peer peer;
     private final Purpose purpose;
     private final List<Target> targets = new ArrayList<>();
-    private final Moment sent = Moment.now(Clock.SYSTEM);
+    private final Moment sent;
     private final CompletableFuture<List<Part>> result = new CompletableFuture<>();
     private final CompletableFuture<List<Part>> backup = new CompletableFuture<>();
     private final AtomicBoolean backupStarted = new AtomicBoolean();
@@ -59,6 +58,7 @@ final class Attempt implements Peers.Listener {
         this.fanOut = fanOut;
         this.search = search;
         this.peers = peers;
+        this.sent = peers.moment();
         this.sentNanos = peers.now();
         this.peer = peer;
         this.purpose = purpose;

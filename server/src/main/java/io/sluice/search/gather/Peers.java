@@ -5,14 +5,16 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** Every node that this one searches on, itself included, and the calls under way to them. Any thread may call it. */
@@ -41,13 +43,17 @@ public final class Peers {
     private final ClusterView cluster;
     private final Transport transport;
     private final LongSupplier nanos;
+    private final Clock clock;
     private final Peer self;
     private final Ticker ticker;
     private final Counter extraCalls;
     private final Counter relayCalls;
     private final ConcurrentMap<String, Peer> others = new ConcurrentHashMap<>();
-    private final Set<Call> calls = ConcurrentHashMap.newKeySet();
     private final RetryBudget budget = new RetryBudget();
+    private final AtomicLong callsBegun = new AtomicLong();
+
+    /** By number, so that a simulation checks them in the same order in every run. */
+    private final ConcurrentMap<Long, Call> calls = new ConcurrentHashMap<>();
 
     /** What narrow and wide calls have been taking. A race only loses a sample. */
     private volatile double usualNarrowNanos;
@@ -62,8 +68,10 @@ public final class Peers {
             Reception local,
             Executor nextTick,
             LongSupplier nanos,
+            Clock clock,
             MeterRegistry meters) {
         this.nanos = nanos;
+        this.clock = clock;
         this.calledOtherAt = nanos.getAsLong() - LATELY_NANOS;
         this.ticker = new Ticker(nextTick, this::checkCalls, () -> !calls.isEmpty());
         this.extraCalls = meters.counter("sluice.search.extra.calls");
@@ -76,6 +84,11 @@ public final class Peers {
 
     long now() {
         return nanos.getAsLong();
+    }
+
+    /** For the age of an answer, which must also count a time in which the machine was suspended. */
+    Moment moment() {
+        return Moment.now(clock);
     }
 
     Peer get(String node) {
@@ -127,10 +140,10 @@ public final class Peers {
         if (!peer.equals(self)) calledOtherAt = now();
         if (reply.isDone() && !reply.isCompletedExceptionally()) return;
         Call call = new Call(peer, pace, deadlineNanos, listener);
-        calls.add(call);
+        calls.put(call.number, call);
         ticker.wake();
         reply.whenComplete((_, failure) -> {
-            calls.remove(call);
+            calls.remove(call.number);
             Throwable cause = failure == null ? null : Failures.unwrap(failure);
             if (cause instanceof UnreachableException) peer.unreachable(now());
             else if (cause == null || cause instanceof SluiceException) peer.heard(now());
@@ -139,7 +152,7 @@ public final class Peers {
 
     private void checkCalls() {
         long now = now();
-        for (Call call : calls) call.check(now);
+        for (Call call : calls.values()) call.check(now);
     }
 
     /** Call it a few times a second. A silent node gets no searches, so only this finds that it is back. */
@@ -162,6 +175,7 @@ public final class Peers {
     }
 
     private final class Call {
+        private final long number = callsBegun.incrementAndGet();
         private final long startNanos = now();
         private final Peer peer;
         private final Pace pace;
@@ -180,7 +194,7 @@ public final class Peers {
 
         void check(long now) {
             if (now - deadlineNanos >= 0) {
-                calls.remove(this);
+                calls.remove(number);
                 listener.expired();
                 return;
             }

@@ -5,8 +5,6 @@ import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.runtime.Clock;
-import io.sluice.runtime.Moment;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.NodeAnswer;
@@ -60,8 +58,8 @@ public final class Relay {
         Duration timeLeft = Duration.ofNanos(request.number());
         NodeQuery asked = NodeQuery.decode(request.bytes(), bodies);
         MemoryClaim memory = budget.open();
-        Search search = new Search(
-                asked.task(), asked.shards(), Preference.DEFAULT, false, timeLeft, Moment.now(Clock.SYSTEM), memory);
+        Search search =
+                new Search(asked.task(), asked.shards(), Preference.DEFAULT, false, timeLeft, peers.moment(), memory);
         FanOut fanOut =
                 new FanOut(search, chooser, peers, arrivedNanos + timeLeft.toNanos(), Queries.relayed(search, asked));
         return memory.closeAfter(Cancellable.map(

@@ -3,7 +3,6 @@ package io.sluice.search.gather;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.gather.FanOut.Purpose;
 import io.sluice.search.gather.FanOut.Round;
@@ -24,7 +23,7 @@ final class RelayCall implements Peers.Listener {
     private final Peer relay;
     private final Section section;
     private final Purpose purpose;
-    private final Moment sent = Moment.now(Clock.SYSTEM);
+    private final Moment sent;
     private final CompletableFuture<List<Part>> result = new CompletableFuture<>();
     private final AtomicBoolean settled = new AtomicBoolean();
 
@@ -32,6 +31,7 @@ final class RelayCall implements Peers.Listener {
         this.fanOut = fanOut;
         this.search = search;
         this.peers = peers;
+        this.sent = peers.moment();
         this.relay = relay;
         this.section = section;
         this.purpose = purpose;

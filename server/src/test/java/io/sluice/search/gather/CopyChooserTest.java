@@ -31,7 +31,7 @@ class CopyChooserTest implements LocalCopies {
     private final ShardRef shard = new ShardRef(new IndexRef("items", "uuid", 1, null), 0, 0, -1, null);
     private final Layout layout = new Layout(1, 1, "primary", new TreeMap<>(), new TreeMap<>());
     private final FakeView view = new FakeView("here");
-    private final Peers peers = new Peers(view, null, null, null, () -> 0, new SimpleMeterRegistry());
+    private final Peers peers = new Peers(view, null, null, null, () -> 0, Clock.SYSTEM, new SimpleMeterRegistry());
     private Target target = Target.of(shard);
     private long now;
     private boolean wide;

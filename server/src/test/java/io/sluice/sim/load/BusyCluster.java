@@ -3,6 +3,7 @@ package io.sluice.sim.load;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.plan.FakeReplication.Traits;
 import io.sluice.cluster.plan.PlannedCluster;
+import io.sluice.runtime.Clock;
 import io.sluice.search.gather.Preference;
 import io.sluice.search.message.ShardRef;
 import io.sluice.sim.World;
@@ -17,7 +18,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Nodes in three zones under the standard traffic, with three replicas of each shard, placed by the production planner. */
-final class BusyCluster {
+final class BusyCluster implements Clock {
     private static final long SECOND = 1_000_000;
     private static final long PLAN_EVERY = 100_000;
     private static final long DOWNLOAD_STEP = 5_000;
@@ -66,6 +67,16 @@ final class BusyCluster {
         atRandom(
                 setting.searchesPerSecond(),
                 () -> anyLiveNode().search(workload.shards, Preference.DEFAULT, timer(tally.catalog)));
+    }
+
+    @Override
+    public long millis() {
+        return world.now() / 1_000;
+    }
+
+    @Override
+    public long wallMillis() {
+        return millis();
     }
 
     /** A request counts in the stretch in which it began, so the figures fill up while the next one runs. */

@@ -1,7 +1,6 @@
 package io.sluice.sim.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,13 +59,19 @@ final class BusyClusterTest {
     /** Among many groups some pair is too slow, and each whole-catalog search needs it. */
     @ParameterizedTest
     @ValueSource(ints = {96, 300})
-    void aLargeClusterThatHasLostAZoneAnswersInFull(int nodes) {
+    void aLargeClusterThatHasLostAZoneRefusesAFifthOfWholeCatalogSearches(int nodes) {
         Tally lost = withoutAZone(nodes, 1);
         assertThat(lost.routed.answered()).isGreaterThanOrEqualTo(0.999);
-        // Expected to fail. The share differs from run to run, so a bound on it would stop a build by chance.
-        assumeThat(lost.catalog.answered())
+        assertThat(lost.catalog.answered())
                 .as("whole-catalog searches answered")
-                .isGreaterThanOrEqualTo(0.999);
+                .isGreaterThanOrEqualTo(0.77)
+                .as("an expected failure. If it is fixed, require 0.999 and take it off the README's known issues")
+                .isLessThan(0.999);
+    }
+
+    @Test
+    void aRunGivesTheSameFiguresEachTime() {
+        assertThat(withoutAZone(24, 1)).hasToString(withoutAZone(24, 1).toString());
     }
 
     private static Tally withoutAZone(int nodes, int seed) {

@@ -6,7 +6,6 @@ import io.sluice.cluster.Layout;
 import io.sluice.load.Duty;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.gather.CopyChooser;
 import io.sluice.search.gather.Gatherer;
@@ -74,6 +73,7 @@ final class BusyNode implements Transport {
                 reception,
                 chore -> world.after(Peers.TICK.toNanos() / 1_000, chore),
                 () -> world.now() * 1_000,
+                cluster,
                 new SimpleMeterRegistry());
         CopyChooser chooser = new CopyChooser(view, copies, peers, world.random()::nextLong);
         this.gatherer = new Gatherer(chooser, peers, cluster.catalog);
@@ -118,13 +118,7 @@ final class BusyNode implements Transport {
             boolean wide = shards.size() > Search.MAX_NARROW_SHARDS;
             Task task = new Task(cluster.workload.anyBody(world.random()), 0, ANY_AGE_MILLIS, wide, null, null);
             var _ = gatherer.gather(new Search(
-                            task,
-                            shards,
-                            preference,
-                            false,
-                            TIMEOUT,
-                            Moment.now(Clock.SYSTEM),
-                            MemoryClaim.uncounted()))
+                            task, shards, preference, false, TIMEOUT, Moment.now(cluster), MemoryClaim.uncounted()))
                     .whenComplete((_, failure) -> ended.accept(failure == null));
         });
     }
