@@ -62,10 +62,13 @@ final class SimpleQueryString extends SimpleQueryParser {
     }
 
     private static int flags(JsonOptions options) {
+        // The high-level Java client sends the bit mask.
+        String given = options.text("flags", "ALL");
+        if (given.matches("-?[0-9]{1,9}")) return Integer.parseInt(given);
         int flags = 0;
-        for (String name : options.text("flags", "ALL").toUpperCase(Locale.ROOT).split("\\|", -1)) {
+        for (String name : given.toUpperCase(Locale.ROOT).split("\\|", -1)) {
             flags |= switch (name) {
-                case "ALL", "-1" -> -1;
+                case "ALL" -> -1;
                 case "NONE" -> 0;
                 case "AND" -> AND_OPERATOR;
                 case "OR" -> OR_OPERATOR;

@@ -75,6 +75,8 @@ class QueryCompilerTest {
             {'simple_query_string': {'query': 'sho* + -blue', 'fields': ['title']}}         ; d0
             {'query_string': {'query': 'title:blue-sh*', 'analyze_wildcard': true, 'default_operator': 'and'}} ; d1
             {'query_string': {'query': 'title:bl*', 'analyze_wildcard': true, 'analyzer': 'wide'}} ; d0 d1
+            {'simple_query_string': {'query': 'sho* + -blue', 'fields': ['title'], 'flags': 139}} ; d0
+            {'simple_query_string': {'query': 'sho*', 'fields': ['title'], 'flags': 5}}     ;
             {'simple_query_string': {'query': 'blu.*', 'analyze_wildcard': true, 'fields': ['title']}} ; d1
             {'match_bool_prefix': {'title': {'query': 'boot blu.', 'analyzer': 'wide'}}}    ; d0 d1 d2
             {'query_string': {'query': 'red shoe', 'fields': ['title'], 'type': 'phrase', 'phrase_slop': 1}} ; d0

@@ -76,6 +76,8 @@ class AnswerShapeTest {
             {'range':{'field':'weight','ranges':[{'to':0.100000002},{'from':0.100000002}]}} | {'range#a':{'buckets':[{'key':'*-0.100000002','to':0.100000002,'doc_count':0},{'key':'0.100000002-*','from':0.100000002,'doc_count':1}]}}
             {'terms':{'field':'sizes','missing':9007199254740993,'format':'0','size':1}} | {'lterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':4,'buckets':[{'key':9007199254740993,'key_as_string':'9007199254740993','doc_count':2}]}}
             {'terms':{'field':'absent','value_type':'ip','missing':'0:0::0:1'}} | {'sterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':'::1','doc_count':4}]}}
+            {'terms':{'field':'absent','value_type':'number','missing':7}} | {'lterms#a':{'doc_count_error_upper_bound':0,'sum_other_doc_count':0,'buckets':[{'key':7,'doc_count':4}]}}
+            {'sum':{'field':'absent','value_type':'numeric','missing':2}} | {'sum#a':{'value':8.0}}
             {'sum':{'field':'price','missing':1}} | {'sum#a':{'value':58.5}}
             {'value_count':{'field':'sizes'}} | {'value_count#a':{'value':4}}
             {'cardinality':{'field':'sizes','precision_threshold':1}} | {'cardinality#a':{'value':4}}

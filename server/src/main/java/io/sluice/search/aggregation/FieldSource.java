@@ -9,7 +9,6 @@ import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import io.sluice.search.syntax.StandIns;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Where an aggregation's values come from: a field, and what stands in for it in documents and indices that lack it. */
@@ -36,8 +35,12 @@ final class FieldSource {
         this.missing = Options.scalar(options, "missing");
         this.pattern = options.text("format");
         this.timeZone = options.text("time_zone");
-        this.standIn = StandIns.of(Objects.requireNonNullElse(options.text("value_type"), defaultType));
+        this.standIn = StandIns.of(fieldTypeOf(options.text("value_type", defaultType)));
         this.asText = aggregationType.equals("terms") && "string".equals(options.text("value_type"));
+    }
+
+    private static String fieldTypeOf(String valueType) {
+        return valueType.equals("number") || valueType.equals("numeric") ? "long" : valueType;
     }
 
     Column column(Scope scope) {

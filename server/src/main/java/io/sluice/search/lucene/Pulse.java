@@ -10,7 +10,12 @@ public interface Pulse {
     /** Call it before allocating much. It throws a 429 if the node has no room, and the bytes count until the work ends. Any thread may. */
     default void hold(long bytes) {}
 
-    /** The same for memory that is free again before the next such call, so that only the largest counts. */
+    default void beatAndHold(long bytes) {
+        beat();
+        hold(bytes);
+    }
+
+    /** As {@link #hold}, for memory that is free again before the next such call, so that only the largest counts. */
     default void holdBriefly(long bytes) {}
 
     /** Threads that may share the work, and beat this too. */

@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.error.SluiceException;
 import io.sluice.query.Expansions;
+import io.sluice.query.StoppableSearcher;
 import io.sluice.search.best.Sieve;
 import io.sluice.search.best.ValueBar;
 import io.sluice.search.column.Batch;
@@ -22,7 +23,6 @@ import org.apache.lucene.search.BulkScorer;
 import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
@@ -31,7 +31,7 @@ import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** Searches one shard for one search, and can be stopped between and within segments. */
-final class ShardScanner extends IndexSearcher implements Expansions {
+final class ShardScanner extends StoppableSearcher implements Expansions {
     private static final int LARGE_SEGMENT_DOCS = 100_000;
     private static final double MAX_SHARE_TO_LIST = 0.25;
 
@@ -45,7 +45,7 @@ final class ShardScanner extends IndexSearcher implements Expansions {
     private @Nullable Shortlist shortlist;
 
     ShardScanner(int rank, DirectoryReader reader, Kept kept, SegmentColumns columns, Pulse pulse) {
-        super(reader);
+        super(reader, pulse::beatAndHold);
         this.rank = rank;
         this.kept = kept;
         this.columns = columns;

@@ -2,6 +2,7 @@ package io.sluice.search.match;
 
 import io.sluice.query.FilterClause;
 import io.sluice.query.FunctionScoreQuery;
+import io.sluice.query.StoppableSearcher;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.Lexicon;
 import java.io.IOException;
@@ -28,17 +29,18 @@ import org.apache.lucene.search.Weight;
 
 /** Makes the conditions of one search of one shard, and remembers what they were made from. One thread makes them. */
 public final class Conditions {
-    private final IndexSearcher searcher;
+    private final StoppableSearcher searcher;
     private final Lexicon lexicon;
     private final SegmentColumns columns;
     private final Map<Query, Query> rewritten;
     private final List<Weight> weights = new ArrayList<>();
 
-    public Conditions(IndexSearcher searcher, Lexicon lexicon, SegmentColumns columns) {
+    public Conditions(StoppableSearcher searcher, Lexicon lexicon, SegmentColumns columns) {
         this(searcher, lexicon, columns, new HashMap<>(4));
     }
 
-    private Conditions(IndexSearcher searcher, Lexicon lexicon, SegmentColumns columns, Map<Query, Query> rewritten) {
+    private Conditions(
+            StoppableSearcher searcher, Lexicon lexicon, SegmentColumns columns, Map<Query, Query> rewritten) {
         this.searcher = searcher;
         this.lexicon = lexicon;
         this.columns = columns;
@@ -52,9 +54,8 @@ public final class Conditions {
 
     /** The same queries, as this shard rewrote them, for a reader that no cache may learn from. */
     public Conditions on(LeafReader segment) {
-        IndexSearcher alone = new IndexSearcher(segment);
-        alone.setQueryCache(null);
-        return new Conditions(alone, new Lexicon(segment), columns.withoutNumbers(), new HashMap<>(rewritten));
+        return new Conditions(
+                searcher.on(segment), new Lexicon(segment), columns.withoutNumbers(), new HashMap<>(rewritten));
     }
 
     public IndexSearcher searcher() {

@@ -8,6 +8,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.query.Automatons;
 import io.sluice.query.QueryCompiler;
+import io.sluice.query.StoppableSearcher;
 import io.sluice.write.Matches;
 import io.sluice.write.SeqNos;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -45,8 +47,8 @@ final class MatchChooser {
     private int count;
     private long workingBytes;
 
-    MatchChooser(IndexSearcher searcher, MemoryClaim memory) {
-        this.searcher = searcher;
+    MatchChooser(IndexReader reader, MemoryClaim memory) {
+        this.searcher = new StoppableSearcher(reader, this::hold);
         this.memory = memory;
     }
 

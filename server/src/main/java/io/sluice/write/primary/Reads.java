@@ -86,7 +86,7 @@ final class Reads {
     static ShardReply choose(Matches.OfQuery matches, ShardView view, Schema schema, MemoryClaim memory)
             throws IOException {
         try {
-            return new ShardReply.Chosen(new MatchChooser(searcherOf(view), memory).choose(matches, schema));
+            return new ShardReply.Chosen(new MatchChooser(view.reader(), memory).choose(matches, schema));
         } catch (SluiceException e) {
             if (e.status() == 429) return new ShardReply.Refused(e.reason());
             return new ShardReply.Done(List.of(new Outcome.Failed(e)), view.maxSeqNo());

@@ -10,6 +10,7 @@ import static io.sluice.search.best.Draws.word;
 import static io.sluice.search.best.Draws.words;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.query.StoppableSearcher;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Conditions;
@@ -227,7 +228,10 @@ class BestHitsTest {
     private static List<Shard> shard(IndexSearcher searcher, List<Query> filters, List<Query> exclusions)
             throws IOException {
         Lexicon lexicon = TERMS.lexicon(searcher.getIndexReader(), 0);
-        Sieve sieve = Sieve.of(new Conditions(searcher, lexicon, COLUMNS), filters, exclusions);
+        Sieve sieve = Sieve.of(
+                new Conditions(new StoppableSearcher(searcher.getIndexReader(), _ -> {}), lexicon, COLUMNS),
+                filters,
+                exclusions);
         return List.of(new Shard(searcher, lexicon, 0, sieve));
     }
 

@@ -8,6 +8,7 @@ import io.sluice.search.count.Helpers;
 import io.sluice.search.lucene.Pulse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,16 @@ class IdleCoresTest {
             assertThat(lentAFourth).isFalse();
             assertThat(lanes.costly().submit(_ -> "done", () -> {})).succeedsWithin(PATIENCE);
             over.complete(null);
+        }
+    }
+
+    @Test
+    void aHelperGoesOnWhileNothingElseWaits() {
+        try (Lanes lanes = Lanes.forProcessors(4, MemoryBudget.UNLIMITED)) {
+            AtomicInteger stepsLeft = new AtomicInteger(100);
+            assertThat(helpersOf(lanes).lend(() -> stepsLeft.decrementAndGet() > 0))
+                    .isTrue();
+            eventually(() -> assertThat(stepsLeft).hasValue(0));
         }
     }
 
