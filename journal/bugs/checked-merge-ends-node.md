@@ -10,4 +10,6 @@
 
 **Cost.** Up to 256 KB for a merge, and 48 KB for each of its segments.
 
-**Test.** `RotTest.aCheckedReadingKeepsFewBlocksHoweverManyItsIterators`.
+**Since then.** Blocks are of 512 bytes, and a merge [keeps no inputs of norms](rot-reaches-search.md), so that limit is gone.
+
+**Test.** `RotTest.aMergeKeepsNoBlockOfTheNormsThatItHasRead`.

@@ -19,18 +19,8 @@ We first took every id to have one document, kept with its term. An independent 
 
 Merges and deletions first checked whole segments before and after. That missed rot which came and went meanwhile, and a deletion left out what it could not read in 5 s. A change in place was still placed by the id in a doc value, and one rotten bit lost it.
 
-**What remains.** A search is served from rotten terms, postings, points or doc values until the patrol comes. We tried giving searches the checked reader too, and the known issue's case then passed. It was not kept, for these reasons:
-
-- On one segment of 2 million documents, blocks of 4 KB made a search take 1.5 to 3 times the CPU. With 1 KB a term query took no more, a filter 1.1 to 1.4 times as much, a phrase 1.3 to 1.6 and a sort 1.5 to 1.8. That was on a busy machine.
-- Each iterator keeps its blocks outside the memory budget, which [ended a node](checked-merge-ends-node.md) when merges did it. A search of many terms could do the same.
-- A copy would read every part, positions included, before it serves, and keep 4 MB of heap for each GB.
-- A read that fails inside Lucene's packed numbers is not yet taken for damage by a search.
-
-None of those rules it out.
-The kernel tells nobody when it reads a page again, so checking once for each page is not open to a process either.
-
-An update reads a doc value to see whether it may change anything. Rot there can only turn a no-op into a write of the value that was asked for, so no wrong value is kept.
+**Since then.** Searches still read these parts unchecked. [Their fix](rot-reaches-search.md) checks every read, and took the place of the table's first two rows and their costs.
 
 **Cost.** A look-up of an id copies and sums a few KB in each segment. 4 MB of heap for each GB of terms, and one read of them by the first write after a failover or merge. Merges read about half of their input once more, and copy and sum it as they use it. On a busy machine that was within the noise, for 1,200 and for 60,000 documents. The first deletion by query reads the parts that it uses whole, and they then keep 1 MB of heap for each GB.
 
-**Test.** `RotTest`. Its case of rot between a merge and its admission went with the later check: that merge is now used, and is right. One in which a byte flickers during the merge took its place. `known-issues/rot-reaches-search.py` shows what remains.
+**Test.** `RotTest`. Its case of rot between a merge and its admission went with the later check: that merge is now used, and is right. One in which a byte flickers during the merge took its place.

@@ -15,8 +15,12 @@ public final class Crc32c {
     private Crc32c() {}
 
     public static int of(byte[] bytes) {
+        return of(bytes, 0, bytes.length);
+    }
+
+    public static int of(byte[] bytes, int offset, int length) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
+        checksum.update(bytes, offset, length);
         return (int) checksum.getValue();
     }
 

@@ -120,7 +120,7 @@ public final class LuceneStorage implements ShardStorage {
         try {
             return CheckpointReader.open(snapshot, previous == null ? null : previous.reader(), folder, cores);
         } catch (IOException | CorruptDataException e) {
-            audit.doubtAll();
+            audit.doubtAll(e);
             throw e;
         }
     }

@@ -13,7 +13,7 @@ public interface ShardView extends AutoCloseable {
     DirectoryReader reader();
 
     /** Says that reading failed in a way that a damaged file could explain, so that the files are checked again. */
-    default void reportReadFailure() {}
+    default void reportReadFailure(Throwable failure) {}
 
     @Override
     void close();

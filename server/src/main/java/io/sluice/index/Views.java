@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** The checkpoint that a shard serves, and the earlier ones that searches still hold. One thread at a time swaps them. */
 final class Views {
     private final Consumer<CheckpointReader> release;
-    private final Runnable onReadFailure;
+    private final Consumer<Throwable> onReadFailure;
     /** Oldest first. */
     private final Queue<View> inUse = new ConcurrentLinkedQueue<>();
 
     private volatile @Nullable View current;
 
-    Views(Consumer<CheckpointReader> release, Runnable onReadFailure) {
+    Views(Consumer<CheckpointReader> release, Consumer<Throwable> onReadFailure) {
         this.release = release;
         this.onReadFailure = onReadFailure;
     }
@@ -91,8 +91,8 @@ final class Views {
         }
 
         @Override
-        public void reportReadFailure() {
-            onReadFailure.run();
+        public void reportReadFailure(Throwable failure) {
+            onReadFailure.accept(failure);
         }
 
         @Override

@@ -2,14 +2,21 @@ package io.sluice.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.id.CheckpointId;
+import io.sluice.index.document.MetadataFields;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.FileRecords;
+import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.FakeLink;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
+import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -21,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.lucene.index.Term;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -223,6 +231,28 @@ class LocalFilesTest {
             idle.audits().forEach(audit -> audit.patrol(Duration.ZERO));
             idle.audits().forEach(FileAudit::watch);
             assertThat(damage).isEmpty();
+        }
+    }
+
+    /** The scrub reads past the page cache, and so would never find rot that is only there. */
+    @Test
+    void theFileThatFailedAReadIsCheckedAsSearchesSeeIt() throws IOException {
+        try (IndexResources idle = Unaudited.resources()) {
+            LuceneStorage shard = LuceneStorage.open(folder.resolve("shard"), idle, damage::add);
+            ShardWriter writer = shard.openWriter(1, null, Shards.ANALYZER, new FakeLink());
+            Shards.put(writer, "a", 1, "{}");
+            Snapshot snapshot = new Bucket().publish(shard, writer);
+            new Bucket().follow(shard, new CheckpointId(1, 1), snapshot);
+            Path segment =
+                    folder.resolve("shard").resolve(snapshot.files().getFirst().name());
+            int at = new String(Files.readAllBytes(segment), StandardCharsets.ISO_8859_1).indexOf("SluiceLeanPostings");
+            Shards.rot(segment, at, () -> idle.audits().forEach(FileAudit::watch));
+            try (ShardView view = Shards.view(shard)) {
+                view.reportReadFailure(catchThrowable(() -> view.reader().docFreq(new Term(MetadataFields.ID, "a"))));
+            }
+            idle.audits().forEach(FileAudit::watch);
+            shard.close();
+            assertThat(damage).hasSize(1);
         }
     }
 

@@ -111,8 +111,8 @@ public final class RigShard implements Closeable {
             }
 
             @Override
-            public void reportReadFailure() {
-                view.reportReadFailure();
+            public void reportReadFailure(Throwable failure) {
+                view.reportReadFailure(failure);
             }
 
             @Override

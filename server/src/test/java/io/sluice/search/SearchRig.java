@@ -37,7 +37,7 @@ final class SearchRig implements Closeable {
     final Schema schema;
     final List<RigShard> shards = new ArrayList<>();
 
-    private final IndexResources resources = new IndexResources();
+    private final IndexResources resources;
     private final Map<String, RigNode> nodes = new LinkedHashMap<>();
     private final Layout layout = new Layout(1, 1, "p", new TreeMap<>(), new TreeMap<>());
     private volatile CompletableFuture<Void> nextPublication = new CompletableFuture<>();
@@ -48,6 +48,11 @@ final class SearchRig implements Closeable {
 
     /** With more groups, the shards take turns among {@code a}, {@code b}, {@code c} and so on. */
     SearchRig(Path root, int shardCount, int groups) throws IOException {
+        this(root, shardCount, groups, new IndexResources());
+    }
+
+    SearchRig(Path root, int shardCount, int groups, IndexResources resources) throws IOException {
+        this.resources = resources;
         catalog = new FakeCatalog(shardCount, MAPPINGS);
         schema = Schema.of(catalog.index().settings(), catalog.index().mappings());
         for (int i = 0; i < shardCount; i++) {

@@ -34,6 +34,10 @@ record Contents(Map<String, Part> parts, byte[] unpacked) {
     /** @param start in {@link #unpacked} if it is a description, and otherwise in the file */
     record Part(boolean isDescription, long start, long length) {}
 
+    static boolean isDescription(String part) {
+        return DESCRIPTIONS.contains(String.valueOf(IndexFileNames.getExtension(part)));
+    }
+
     static Contents readFrom(IndexInput in) throws IOException {
         long end = in.length() - AFTER_BYTES;
         in.seek(end);
@@ -77,7 +81,7 @@ record Contents(Map<String, Part> parts, byte[] unpacked) {
 
         /** Returns where to write the part, which must be done before the next is placed. */
         DataOutput placeFor(String part, long length, IndexOutput file) throws IOException {
-            boolean isDescription = DESCRIPTIONS.contains(String.valueOf(IndexFileNames.getExtension(part)));
+            boolean isDescription = isDescription(part);
             table.writeString(IndexFileNames.stripSegmentName(part));
             table.writeVLong(length);
             table.writeVLong(isDescription ? 0 : file.alignFilePointer(Long.BYTES));

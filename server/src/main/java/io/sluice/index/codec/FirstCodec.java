@@ -1,27 +1,20 @@
 package io.sluice.index.codec;
 
-import io.sluice.index.codec.checked.CheckableCompoundFormat;
-import io.sluice.index.codec.checked.CheckedInput;
+import io.sluice.index.codec.checked.NotedCompoundFormat;
 import io.sluice.index.codec.postings.SizedPostingsFormat;
 import java.io.IOException;
 import org.apache.lucene.codecs.CompoundFormat;
 import org.apache.lucene.codecs.FilterCodec;
+import org.apache.lucene.codecs.NormsFormat;
 import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.SegmentInfoFormat;
 import org.apache.lucene.codecs.StoredFieldsFormat;
-import org.apache.lucene.codecs.StoredFieldsReader;
 import org.apache.lucene.codecs.compressing.CompressionMode;
 import org.apache.lucene.codecs.compressing.Compressor;
 import org.apache.lucene.codecs.compressing.Decompressor;
 import org.apache.lucene.codecs.lucene104.Lucene104Codec;
 import org.apache.lucene.codecs.lucene90.compressing.Lucene90CompressingStoredFieldsFormat;
-import org.apache.lucene.index.FieldInfos;
-import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.store.DataInput;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.FilterDirectory;
-import org.apache.lucene.store.IOContext;
-import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
@@ -33,28 +26,21 @@ public final class FirstCodec extends FilterCodec {
     private static final int SLICE_BYTES = 64 << 10;
 
     private final StoredFieldsFormat storedFields =
-            new Lucene90CompressingStoredFieldsFormat("SluiceStoredFields", new LargeBlocksOnly(), SLICE_BYTES, 1, 10) {
-                @Override
-                public StoredFieldsReader fieldsReader(
-                        Directory directory, SegmentInfo segment, FieldInfos fields, IOContext context)
-                        throws IOException {
-                    Directory checking = new FilterDirectory(directory) {
-                        @Override
-                        public IndexInput openInput(String name, IOContext ofFile) throws IOException {
-                            return CheckedInput.over(in.openInput(name, ofFile), segment, name);
-                        }
-                    };
-                    return super.fieldsReader(checking, segment, fields, context);
-                }
-            };
+            new Lucene90CompressingStoredFieldsFormat("SluiceStoredFields", new LargeBlocksOnly(), SLICE_BYTES, 1, 10);
 
+    private final NormsFormat norms = new PassingNorms(delegate.normsFormat());
     private final PostingsFormat postings = new SizedPostingsFormat(delegate.postingsFormat());
 
-    private final CompoundFormat compound = new CheckableCompoundFormat(delegate.compoundFormat());
+    private final CompoundFormat compound = new NotedCompoundFormat(delegate.compoundFormat());
 
     /** For Lucene's service loader. */
     public FirstCodec() {
         super("Sluice1", new Lucene104Codec());
+    }
+
+    @Override
+    public NormsFormat normsFormat() {
+        return norms;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.sluice.index.codec;
 
+import io.sluice.index.codec.checked.NotedBlocks;
+import io.sluice.index.codec.checked.SealedBlocks;
+import io.sluice.index.codec.checked.Unchecked;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -17,17 +20,22 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a segment that {@link OneFileFormat} wrote. */
 final class OneFile extends CompoundDirectory {
     private final String segment;
+    private final byte[] id;
+    private final boolean sealed;
     private final IndexInput file;
     private final Map<String, Contents.Part> parts;
     /** They are read while the segment is being opened, and would be a quarter of its heap for as long as it lives. */
     private WeakReference<byte[]> descriptions;
 
-    private OneFile(String segment, IndexInput file, Contents contents) {
+    private OneFile(String segment, byte[] id, boolean sealed, IndexInput file, Contents contents) {
+        this.id = id;
+        this.sealed = sealed;
         this.segment = segment;
         this.file = file;
         this.parts = contents.parts();
@@ -50,9 +58,12 @@ final class OneFile extends CompoundDirectory {
                 return null;
             }
             file.seek(0);
-            CodecUtil.checkHeader(file, OneFileFormat.NAME, OneFileFormat.VERSION, OneFileFormat.VERSION);
+            int version = CodecUtil.checkHeader(
+                    file, OneFileFormat.NAME, OneFileFormat.UNSEALED_VERSION, OneFileFormat.VERSION);
+            byte[] id = new byte[StringHelper.ID_LENGTH];
+            file.readBytes(id, 0, id.length);
             CodecUtil.retrieveChecksum(file);
-            return new OneFile(segment, file, Contents.readFrom(file));
+            return new OneFile(segment, id, version > OneFileFormat.UNSEALED_VERSION, file, Contents.readFrom(file));
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(file);
             throw e;
@@ -76,11 +87,21 @@ final class OneFile extends CompoundDirectory {
     @Override
     public IndexInput openInput(String name, IOContext context) throws IOException {
         Contents.Part part = find(name);
-        if (!part.isDescription()) return file.slice(name, part.start(), part.length(), context);
+        if (!part.isDescription()) return openChecked(name, part, context);
         ByteBuffer bytes = ByteBuffer.wrap(descriptions())
                 .slice((int) part.start(), (int) part.length())
                 .order(ByteOrder.LITTLE_ENDIAN);
         return new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(bytes)), name);
+    }
+
+    private IndexInput openChecked(String name, Contents.Part part, IOContext context) throws IOException {
+        boolean checksItself = OneFileFormat.checksItself(name);
+        long stored = sealed && !checksItself ? SealedBlocks.sealedLength(part.length()) : part.length();
+        IndexInput in = file.slice(name, part.start(), stored, context);
+        if (checksItself || context.hints().contains(Unchecked.HINT)) return in;
+        return sealed
+                ? SealedBlocks.open(in, part.length(), OneFileFormat.saltOf(id, part.start()))
+                : NotedBlocks.openPart(in, id, name);
     }
 
     @Override

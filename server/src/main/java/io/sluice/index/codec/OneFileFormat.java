@@ -1,5 +1,7 @@
 package io.sluice.index.codec;
 
+import io.sluice.binary.Crc32c;
+import io.sluice.index.codec.checked.SealedBlocks;
 import java.io.IOException;
 import java.util.TreeSet;
 import org.apache.lucene.codecs.CodecUtil;
@@ -20,7 +22,20 @@ import org.apache.lucene.store.IndexOutput;
  */
 final class OneFileFormat extends CompoundFormat {
     static final String NAME = "SluiceOneFile";
-    static final int VERSION = 0;
+    /** Of release 0.2.0, whose parts have no checksums for their blocks. */
+    static final int UNSEALED_VERSION = 0;
+
+    static final int VERSION = 1;
+
+    /** Stored fields have a checksum for each value, and need no others. */
+    static boolean checksItself(String part) {
+        return part.endsWith(".fdt");
+    }
+
+    /** Differs from segment to segment and from part to part. */
+    static int saltOf(byte[] segmentId, long partStart) {
+        return Crc32c.of(segmentId) + (int) partStart;
+    }
 
     static String fileOf(String segment) {
         return IndexFileNames.segmentFileName(segment, "", "cfs");
@@ -40,7 +55,15 @@ final class OneFileFormat extends CompoundFormat {
             CodecUtil.writeIndexHeader(out, NAME, VERSION, segment.getId(), "");
             for (String part : new TreeSet<>(segment.files())) {
                 try (ChecksumIndexInput in = directory.openChecksumInput(part)) {
-                    copy(in, contents.placeFor(part, in.length(), out));
+                    DataOutput place = contents.placeFor(part, in.length(), out);
+                    if (Contents.isDescription(part) || checksItself(part)) {
+                        copy(in, place);
+                    } else {
+                        SealedBlocks.Writer sealing =
+                                new SealedBlocks.Writer(place, saltOf(segment.getId(), out.getFilePointer()));
+                        copy(in, sealing);
+                        sealing.finish();
+                    }
                 }
             }
             byte[] description = NamedSegmentInfos.describeAsOneFile(segment);

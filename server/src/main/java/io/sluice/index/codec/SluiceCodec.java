@@ -1,12 +1,12 @@
 package io.sluice.index.codec;
 
-import io.sluice.index.codec.checked.CheckableCompoundFormat;
 import io.sluice.index.codec.postings.SizedPostingsFormat;
 import io.sluice.index.codec.stored.PackedFieldsFormat;
 import java.util.function.LongSupplier;
 import org.apache.lucene.codecs.CompoundFormat;
 import org.apache.lucene.codecs.FieldInfosFormat;
 import org.apache.lucene.codecs.FilterCodec;
+import org.apache.lucene.codecs.NormsFormat;
 import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.SegmentInfoFormat;
 import org.apache.lucene.codecs.StoredFieldsFormat;
@@ -19,7 +19,8 @@ import org.apache.lucene.codecs.lucene104.Lucene104Codec;
 public final class SluiceCodec extends FilterCodec {
     private final StoredFieldsFormat storedFields;
     private final FieldInfosFormat fields = new SharedFieldInfos(delegate.fieldInfosFormat());
-    private final CompoundFormat compound = new CheckableCompoundFormat(new OneFileFormat());
+    private final CompoundFormat compound = new OneFileFormat();
+    private final NormsFormat norms = new PassingNorms(delegate.normsFormat());
     private final PostingsFormat postings = new SizedPostingsFormat(delegate.postingsFormat());
 
     /** For Lucene's service loader. It reads any segment, and writes as for a small shard. */
@@ -46,6 +47,11 @@ public final class SluiceCodec extends FilterCodec {
     @Override
     public CompoundFormat compoundFormat() {
         return compound;
+    }
+
+    @Override
+    public NormsFormat normsFormat() {
+        return norms;
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOBooleanSupplier;
 import org.apache.lucene.util.IOConsumer;
 import org.slf4j.Logger;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds damage to a shard's files while it runs. {@link #watch} is cheap and sees whatever went through the file
- * system. What the disk did by itself is seen by {@link #scrub}, which reads the files that a failed read put in doubt,
+ * system, or a read has found. What the disk did by itself is seen by {@link #scrub}, which reads the files that a failed read put in doubt,
  * and by {@link #patrol}, which slowly reads them all. Each runs on one thread for the whole node.
  */
 public final class FileAudit {
@@ -35,9 +36,11 @@ public final class FileAudit {
 
     public void watch() {
         forEachFile(file -> {
-            if (!SegmentFiles.isCheckedOnEveryRead(file.file.name())
-                    && !FileStamp.of(file.path).equals(file.stamp))
-                verify(file, () -> WholeFile.matches(file.path, file.file));
+            boolean changed = !SegmentFiles.isCheckedOnEveryRead(file.file.name())
+                    && !FileStamp.of(file.path).equals(file.stamp);
+            if (!changed && !file.failedARead) return;
+            file.failedARead = false;
+            verify(file, () -> WholeFile.matches(file.path, file.file));
         });
     }
 
@@ -56,9 +59,13 @@ public final class FileAudit {
         });
     }
 
-    /** Has every file checked again soon. */
-    public void doubtAll() {
-        for (WholeFile file : folder.wholeFiles()) file.needsChecksum = true;
+    /** Has every file checked again soon, and first the one that the failure names. */
+    public void doubtAll(Throwable failure) {
+        CorruptIndexException damage = Damage.behind(failure);
+        for (WholeFile file : folder.wholeFiles()) {
+            file.needsChecksum = true;
+            if (damage != null && Damage.isIn(file, damage)) file.failedARead = true;
+        }
     }
 
     /** An exception that got out would end the audit of every shard on the node. */

@@ -1,6 +1,6 @@
 package io.sluice.index.folder;
 
-import io.sluice.index.codec.checked.CheckedInput;
+import io.sluice.index.codec.checked.NotedBlocks;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Set;
@@ -40,7 +40,7 @@ public class FolderDirectory extends BaseDirectory {
         IndexInput in = folder.openAtRandom(name, context);
         if (!SegmentFiles.holdsChanges(name)) return in;
         try {
-            return CheckedInput.ofFile(in, folder.require(name).file.checksum(), CHECKED_BYTES);
+            return NotedBlocks.openFile(in, folder.require(name).file.checksum(), CHECKED_BYTES);
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(in);
             throw e;

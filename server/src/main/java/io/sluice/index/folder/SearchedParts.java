@@ -1,5 +1,6 @@
 package io.sluice.index.folder;
 
+import io.sluice.index.codec.checked.Unchecked;
 import java.io.IOException;
 import java.util.Set;
 import org.apache.lucene.codecs.CompoundDirectory;
@@ -32,7 +33,7 @@ public final class SearchedParts {
                 CompoundDirectory parts = segment.getCodec().compoundFormat().getCompoundReader(files, segment)) {
             for (String name : parts.listAll()) {
                 if (SELDOM_READ.contains(String.valueOf(IndexFileNames.getExtension(name)))) continue;
-                try (IndexInput in = parts.openInput(name, IOContext.DEFAULT)) {
+                try (IndexInput in = parts.openInput(name, IOContext.DEFAULT.withHints(Unchecked.HINT))) {
                     for (long left = in.length(); left > 0; left -= buffer.length) {
                         folder.ensureOpen();
                         in.readBytes(buffer, 0, (int) Math.min(left, buffer.length), false);

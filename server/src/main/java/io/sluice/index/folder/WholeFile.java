@@ -29,6 +29,9 @@ public final class WholeFile {
     /** When the bytes were last known to be right, by {@link System#nanoTime}. */
     volatile long checkedAtNanos = System.nanoTime();
 
+    /** A read found damage in it, which may be in the page cache alone. */
+    volatile boolean failedARead;
+
     volatile boolean needsChecksum;
     volatile boolean downloaded;
 

@@ -148,7 +148,7 @@ final class GuardedWriter implements Closeable {
         // A merge may meet the same failure first. No caller returns until the first has reported it.
         synchronized (reportLock) {
             if (ended.getAndSet(true)) return;
-            audit.doubtAll();
+            audit.doubtAll(cause);
             link.fail(cause);
         }
         abandonMerges();

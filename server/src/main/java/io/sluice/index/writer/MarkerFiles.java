@@ -1,6 +1,6 @@
 package io.sluice.index.writer;
 
-import io.sluice.index.codec.checked.CheckedInput;
+import io.sluice.index.codec.checked.NotedBlocks;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
@@ -62,7 +62,7 @@ public final class MarkerFiles {
     public synchronized RandomAccessInput read(String name) throws IOException {
         IndexInput in = open.get(name);
         if (in == null) throw new NoSuchFileException(name);
-        return CheckedInput.ofFile(
+        return NotedBlocks.openFile(
                 in.clone(), directory.folder.require(name).file.checksum(), CHECKED_BYTES);
     }
 

@@ -1,7 +1,6 @@
 package io.sluice.index.writer;
 
 import io.sluice.error.Failures;
-import io.sluice.index.codec.checked.CheckedReading;
 import io.sluice.index.codec.stored.DictionaryFiles;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.IndexFile;
@@ -132,9 +131,6 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private static final class WatchedMerge extends MergePolicy.OneMerge {
         private final CompletableFuture<Void> aborted = new CompletableFuture<>();
 
-        /** The names of its segments, once Lucene has opened them all. */
-        private final Set<String> sources = new HashSet<>();
-
         private final Amender amender;
         private final WriterDirectory directory;
 
@@ -146,9 +142,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
 
         @Override
         public CodecReader wrapForMerge(CodecReader segment) throws IOException {
-            String name = ((SegmentReader) segment).getSegmentName();
-            sources.add(name);
-            directory.readAheadIn(name);
+            directory.readAheadIn(((SegmentReader) segment).getSegmentName());
             return amender.foldInto((SegmentReader) segment);
         }
 
@@ -180,11 +174,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
             try {
                 if (!merge.isAborted()) giveRoomBack = room.claim(merge);
                 if (giveRoomBack == null) merge.setAborted();
-                // Rot that the merge read would have a fresh checksum in the merged segment.
-                CheckedReading.of(merge.sources::contains, () -> {
-                    directory.merge(this, () -> source.merge(merge));
-                    return true;
-                });
+                directory.merge(this, () -> source.merge(merge));
                 // Lucene leaves the files of a merge that was aborted halfway until the writer closes.
                 if (outOfRoom) created.forEach(directory::deleteFile);
                 if (written != null) link.onMergeEnded(written);

@@ -3,6 +3,7 @@ package io.sluice.index.writer;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocument;
+import io.sluice.index.folder.Damage;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.ShardFolder;
@@ -16,6 +17,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableField;
@@ -265,6 +267,14 @@ public final class ShardWriter implements Closeable {
     /** Reports the first failure that breaks the index. It does not block. */
     public void fail(Throwable cause) {
         lucene.fail(cause);
+    }
+
+    /** If damage is behind the failure, it throws that, and gives up the shard to a copy that can answer. */
+    public void failIfDamaged(Throwable failure) throws CorruptIndexException {
+        CorruptIndexException damage = Damage.behind(failure);
+        if (damage == null) return;
+        fail(damage);
+        throw damage;
     }
 
     /** Abandons merges, and drops every file that no capture, reader or {@code keepOnly} holds. */

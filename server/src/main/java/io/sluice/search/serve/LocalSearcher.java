@@ -11,6 +11,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
+import io.sluice.index.folder.Damage;
 import io.sluice.mapping.Schemas;
 import io.sluice.query.Automatons;
 import io.sluice.search.hit.Hit;
@@ -42,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -299,12 +301,20 @@ public final class LocalSearcher implements ShardSearcher {
                                 "too_many_clauses",
                                 "the query expands to more than " + e.getMaxClauseCount() + " clauses");
                     } catch (IOException | UncheckedIOException | IndexOutOfBoundsException | InternalError e) {
-                        LOG.warn("cannot read {}", taken, e);
-                        taken.reportReadFailure();
-                        throw new SluiceException(500, "corrupt_index_exception", "cannot read its files: " + e);
+                        throw unreadable(taken, e);
+                    } catch (RuntimeException e) {
+                        CorruptIndexException damage = Damage.behind(e);
+                        throw damage == null ? e : unreadable(taken, damage);
                     }
                 },
                 taken::release);
+    }
+
+    /** Its status sends the search on to another copy. */
+    private static SluiceException unreadable(TakenViews taken, Throwable cause) {
+        LOG.warn("cannot read {}", taken, cause);
+        taken.reportReadFailure(cause);
+        return new SluiceException(500, "corrupt_index_exception", "cannot read its files: " + cause);
     }
 
     @Override

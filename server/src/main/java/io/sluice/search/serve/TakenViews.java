@@ -100,8 +100,8 @@ final class TakenViews {
         for (Taken shard : all) shard.view.release();
     }
 
-    void reportReadFailure() {
-        for (Taken shard : all) shard.view.view().reportReadFailure();
+    void reportReadFailure(Throwable failure) {
+        for (Taken shard : all) shard.view.view().reportReadFailure(failure);
     }
 
     @Override

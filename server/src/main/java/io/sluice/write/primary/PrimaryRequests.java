@@ -2,7 +2,6 @@ package io.sluice.write.primary;
 
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
-import io.sluice.index.codec.checked.CheckedReading;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.shard.PrimaryLink;
@@ -15,7 +14,6 @@ import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.lucene.index.CorruptIndexException;
 
 /** What a primary answers besides writes. None of it changes a document, so it needs no lock. Only {@link #read} needs a turn. */
 record PrimaryRequests(
@@ -31,6 +29,9 @@ record PrimaryRequests(
         List<Outcome> outcomes;
         try (ShardView published = storage.acquire()) {
             outcomes = Reads.get(operations, documents, published, memory);
+        } catch (IOException | RuntimeException e) {
+            writer.failIfDamaged(e);
+            throw e;
         }
         if (outcomes == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         counts.addGets(operations.size());
@@ -43,14 +44,13 @@ record PrimaryRequests(
         try (ShardView published = storage.acquire()) {
             if (published == null || !primary.isActive())
                 return CompletableFuture.completedFuture(new ShardReply.NotHere());
-            // The matches are about to be deleted, so none may be the work of rot.
-            ShardReply found = CheckedReading.ofQuery(memory::add, () -> switch (find.matches()) {
+            ShardReply found = switch (find.matches()) {
                 case Matches.OfQuery query -> Reads.choose(query, published, mapping.schema(), memory);
                 case Matches.Numbered page -> new ShardReply.Done(Reads.find(page, published), published.maxSeqNo());
-            });
+            };
             return link.confirm().thenApply(_ -> found);
-        } catch (CorruptIndexException e) {
-            writer.fail(e);
+        } catch (IOException | RuntimeException e) {
+            writer.failIfDamaged(e);
             throw e;
         }
     }

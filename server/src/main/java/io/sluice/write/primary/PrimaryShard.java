@@ -30,7 +30,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -205,8 +204,8 @@ final class PrimaryShard implements Primary {
             // Lucene's buffer stays claimed until the node is within its limit again.
             if (memory.isHeavy()) relieveMemory();
             return turn;
-        } catch (CorruptIndexException e) {
-            writer.fail(e);
+        } catch (IOException | RuntimeException e) {
+            writer.failIfDamaged(e);
             throw e;
         }
     }

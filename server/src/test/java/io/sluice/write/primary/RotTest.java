@@ -4,12 +4,13 @@ import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Damaged;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.ShardView;
-import io.sluice.index.codec.checked.CheckedReading;
 import io.sluice.index.document.MetadataFields;
+import io.sluice.index.folder.Damage;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.shard.Primary;
 import io.sluice.write.Matches;
@@ -19,6 +20,7 @@ import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -34,13 +36,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.codecs.NormsProducer;
 import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
@@ -51,14 +55,13 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A byte that changes in a segment under a running primary gets into no write and no merge. */
+/** A byte that changes in a segment under a running primary gets into no read, no write and no merge. */
 final class RotTest {
     private static final String MAPPING = "{'properties':{'tag':{'type':'keyword'}}}";
 
@@ -162,7 +165,7 @@ final class RotTest {
     /** Rot that is there only for a moment passes any check that comes before or after the read. */
     @ParameterizedTest
     @ValueSource(ints = {10, 9_000})
-    void whicheverByteRotsACheckedReadIsRightOrFails(int documents) throws IOException {
+    void whicheverByteRotsAReadIsRightOrFails(int documents) throws IOException {
         String mapping = "{'properties':{'tag':{'type':'keyword'},'text':{'type':'text'},'n':{'type':'long'}}}";
         try (ShardRig rig = new ShardRig(folder, mapping, 1 << 30, 1)) {
             rig.write(IntStream.range(0, documents)
@@ -176,16 +179,14 @@ final class RotTest {
             try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
                 LeafReader segment = view.reader().leaves().getFirst().reader();
                 List<Object> right = readEveryPart(segment);
-                assertThat(CheckedReading.of(_ -> true, () -> readEveryPart(segment)))
-                        .isEqualTo(right);
                 ByteBuffer bytes = map(largestSegment());
                 int refused = 0;
                 for (int at = 0; at < bytes.limit(); at += documents > 10 ? 61 : 1) {
                     flip(bytes, at);
                     try {
-                        assertThat(CheckedReading.of(_ -> true, () -> readEveryPart(segment)))
-                                .isEqualTo(right);
-                    } catch (CorruptIndexException _) {
+                        assertThat(readEveryPart(segment)).isEqualTo(right);
+                    } catch (IOException | RuntimeException e) {
+                        assertThat(Damage.behind(e)).as("%s", e).isNotNull();
                         refused++;
                     }
                     flip(bytes, at);
@@ -195,49 +196,46 @@ final class RotTest {
         }
     }
 
-    /** A merge keeps an input for each field of each segment. */
+    /** What bounds the memory of a search of many clauses. Lucene's own iterator over postings takes more than this. */
     @Test
-    void aCheckedReadingKeepsFewBlocksHoweverManyItsIterators() throws IOException {
-        assertThat(iteratorsThatKeepABlock(work -> CheckedReading.of(_ -> true, work)))
-                .isBetween(1, 100);
-    }
-
-    @Test
-    void thatOfAQueryKeepsAndClaimsOneForEachClause() throws IOException {
-        LongAdder claimed = new LongAdder();
-        assertThat(iteratorsThatKeepABlock(work -> CheckedReading.ofQuery(claimed::add, work)))
-                .isEqualTo(1_000);
-        assertThat(claimed.sum()).isGreaterThanOrEqualTo(1_000 * 4_096);
-    }
-
-    /** Of a thousand. One that has let go of its block shows that by reading it again. */
-    private int iteratorsThatKeepABlock(IOFunction<IOSupplier<Integer>, Integer> reading) throws IOException {
-        try (ShardRig rig = new ShardRig(folder, MAPPING, 1 << 30)) {
-            rig.write(index("a", "{'tag':'" + NEEDLE + "'}"), index("b", "{}"));
+    void anIteratorKeepsLittle() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, MAPPING, 1 << 30, 1)) {
+            rig.write(
+                    IntStream.range(0, 9_000).mapToObj(n -> index("" + n, "{}")).toArray(Operation[]::new));
             rig.publish();
             try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
                 LeafReader segment = view.reader().leaves().getFirst().reader();
-                return reading.apply(() -> {
-                    List<NumericDocValues> iterators = new ArrayList<>();
-                    for (int i = 0; i < 1_000; i++) {
-                        iterators.add(DocValues.getNumeric(segment, MetadataFields.SEQ_NO));
-                        assertThat(readsFirstValue(iterators.getLast())).isTrue();
-                    }
-                    rot(largestSegment(), NEEDLE);
-                    int count = 0;
-                    for (NumericDocValues iterator : iterators.reversed()) count += readsFirstValue(iterator) ? 1 : 0;
-                    return count;
-                });
+                ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+                long before = threads.getCurrentThreadAllocatedBytes();
+                for (int i = 0; i < 1_000; i++) {
+                    NumericDocValues values = DocValues.getNumeric(segment, MetadataFields.SEQ_NO);
+                    while (values.nextDoc() != PostingsEnum.NO_MORE_DOCS) values.longValue();
+                }
+                assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(1_000 * 2_048);
             }
         }
     }
 
-    private static boolean readsFirstValue(NumericDocValues values) throws IOException {
-        try {
-            return values.advanceExact(0) && values.longValue() >= 0;
-        } catch (RuntimeException e) {
-            assertThat(e).hasCauseInstanceOf(CorruptIndexException.class);
-            return false;
+    /** Lucene's own reader for a merge would hand out the same input again, and so keep a block for every field. */
+    @Test
+    void aMergeKeepsNoBlockOfTheNormsThatItHasRead() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, "{'properties':{'text':{'type':'text'}}}", 1 << 30)) {
+            rig.write(index("a", "{'text':'one'}"), index("b", "{'text':'one two'}"));
+            rig.publish();
+            try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
+                CodecReader segment = (CodecReader) FilterLeafReader.unwrap(
+                        view.reader().leaves().getFirst().reader());
+                NormsProducer norms = segment.getNormsReader().getMergeInstance();
+                IOSupplier<Long> firstNorm = () -> {
+                    NumericDocValues values =
+                            norms.getNorms(segment.getFieldInfos().fieldInfo("text"));
+                    values.nextDoc();
+                    return values.longValue();
+                };
+                assertThat(firstNorm.get()).isPositive();
+                rot(largestSegment(), "Lucene90NormsData");
+                assertThatThrownBy(firstNorm::get).isInstanceOf(CorruptIndexException.class);
+            }
         }
     }
 

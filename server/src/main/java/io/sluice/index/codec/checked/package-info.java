@@ -1,4 +1,4 @@
-/** Checks at each read for the parts of a segment that have only one checksum, of their whole. */
+/** Checks every read of a file whose format has only one checksum, of its whole. Start with {@link io.sluice.index.codec.checked.CheckedInput}. */
 @NullMarked
 package io.sluice.index.codec.checked;
 

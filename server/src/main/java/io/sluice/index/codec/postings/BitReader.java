@@ -1,6 +1,7 @@
 package io.sluice.index.codec.postings;
 
 import java.io.IOException;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.BitUtil;
 
@@ -15,6 +16,11 @@ final class BitReader {
 
     BitReader(RandomAccessInput in) {
         this.in = in;
+    }
+
+    /** With a slice of its own, since a slice keeps the block that it is in, and serves one thread. */
+    static BitReader over(IndexInput part) throws IOException {
+        return new BitReader(part.randomAccessSlice(0, part.length()));
     }
 
     /** Rounded down. */

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.FieldsProducer;
 import org.apache.lucene.index.FieldInfo;
@@ -35,10 +34,10 @@ final class LeanFields extends FieldsProducer {
         return IndexFileNames.segmentFileName(segment.name, "", "lean");
     }
 
-    static LeanFields open(SegmentReadState state, Predicate<String> wanted) throws IOException {
+    static LeanFields open(SegmentReadState state) throws IOException {
         LeanFields opened = new LeanFields(state.directory.openInput(fileOf(state.segmentInfo), state.context));
         try {
-            opened.readTrailer(state, wanted);
+            opened.readTrailer(state);
             return opened;
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(opened);
@@ -46,7 +45,7 @@ final class LeanFields extends FieldsProducer {
         }
     }
 
-    private void readTrailer(SegmentReadState state, Predicate<String> wanted) throws IOException {
+    private void readTrailer(SegmentReadState state) throws IOException {
         CodecUtil.checkIndexHeader(in, NAME, VERSION, VERSION, state.segmentInfo.getId(), "");
         CodecUtil.retrieveChecksum(in);
         long end = in.length() - CodecUtil.footerLength() - Long.BYTES;
@@ -56,7 +55,7 @@ final class LeanFields extends FieldsProducer {
             FieldInfo info = state.fieldInfos.fieldInfo(in.readVInt());
             LeanField field = LeanField.of(info, state.segmentInfo.maxDoc(), in.readVInt());
             LeanField.Summary summary = LeanField.Summary.readFrom(in);
-            if (wanted.test(info.name)) fields.put(info.name, new LeanTerms(field, summary));
+            fields.put(info.name, new LeanTerms(field, summary));
         }
     }
 
@@ -96,7 +95,7 @@ final class LeanFields extends FieldsProducer {
 
         @Override
         public TermsEnum iterator() throws IOException {
-            return new LeanTermsEnum(in.randomAccessSlice(0, in.length()), field, summary);
+            return new LeanTermsEnum(in, field, summary);
         }
 
         @Override

@@ -4,13 +4,13 @@ import java.io.IOException;
 import org.apache.lucene.index.FreqAndNormBuffer;
 import org.apache.lucene.index.Impacts;
 import org.apache.lucene.index.ImpactsEnum;
-import org.apache.lucene.store.RandomAccessInput;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** The documents and positions of one term of a small segment. It has no buffers, and skips by reading. */
+/** The documents and positions of one term of a small segment. It decodes nothing ahead, and skips by reading. */
 final class LeanPostings extends ImpactsEnum {
-    private final RandomAccessInput in;
+    private final IndexInput in;
     private final LeanField field;
     private final BitReader docs;
     private final BitReader positions;
@@ -24,16 +24,15 @@ final class LeanPostings extends ImpactsEnum {
     private int positionsLeft;
     private int position;
 
-    LeanPostings(RandomAccessInput in, LeanField field) {
+    LeanPostings(IndexInput in, LeanField field) throws IOException {
         this.in = in;
         this.field = field;
-        this.docs = new BitReader(in);
-        this.positions = new BitReader(in);
+        this.docs = BitReader.over(in);
+        this.positions = BitReader.over(in);
     }
 
-    @SuppressWarnings("ReferenceEquality") // Each enumeration of terms has a slice of its own.
-    boolean reads(RandomAccessInput slice) {
-        return in == slice;
+    boolean reads(LeanField other, IndexInput part) {
+        return in.equals(part) && field.equals(other);
     }
 
     LeanPostings reset(LeanEntry term, int flags) {

@@ -5,6 +5,7 @@ import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermState;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The terms of one field of a small segment. A seek is a binary search of the blocks, and a scan of one. */
 final class LeanTermsEnum extends BaseTermsEnum {
-    private final RandomAccessInput in;
+    private final IndexInput in;
+    private final RandomAccessInput table;
     private final BitReader entries;
     private final LeanField field;
     private final LeanField.Summary summary;
@@ -22,9 +24,10 @@ final class LeanTermsEnum extends BaseTermsEnum {
     /** The entry was handed in, so {@link #entries} is elsewhere. */
     private boolean jumped;
 
-    LeanTermsEnum(RandomAccessInput in, LeanField field, LeanField.Summary summary) {
+    LeanTermsEnum(IndexInput in, LeanField field, LeanField.Summary summary) throws IOException {
         this.in = in;
-        this.entries = new BitReader(in);
+        this.table = in.randomAccessSlice(0, in.length());
+        this.entries = BitReader.over(in);
         this.field = field;
         this.summary = summary;
         entry.ordinal = -1;
@@ -46,7 +49,7 @@ final class LeanTermsEnum extends BaseTermsEnum {
 
     private void readFirstTermOf(long block) throws IOException {
         entries.position =
-                (summary.termsStart() + in.readInt(summary.tableStart() + block * Integer.BYTES)) * Byte.SIZE;
+                (summary.termsStart() + table.readInt(summary.tableStart() + block * Integer.BYTES)) * Byte.SIZE;
         readSuffix(0);
     }
 
@@ -124,13 +127,14 @@ final class LeanTermsEnum extends BaseTermsEnum {
     }
 
     @Override
-    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-        LeanPostings postings = reuse instanceof LeanPostings own && own.reads(in) ? own : new LeanPostings(in, field);
+    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
+        LeanPostings postings =
+                reuse instanceof LeanPostings own && own.reads(field, in) ? own : new LeanPostings(in, field);
         return postings.reset(entry, flags);
     }
 
     @Override
-    public ImpactsEnum impacts(int flags) {
+    public ImpactsEnum impacts(int flags) throws IOException {
         return new LeanPostings(in, field).reset(entry, flags);
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.index.codec.postings;
 
-import io.sluice.index.document.MetadataFields;
 import java.io.IOException;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.codecs.FieldsProducer;
@@ -40,11 +39,8 @@ public final class SizedPostingsFormat extends PostingsFormat {
     @Override
     public FieldsProducer fieldsProducer(SegmentReadState state) throws IOException {
         return state.segmentInfo.getAttribute(LEAN_ATTRIBUTE) != null
-                ? new CheckedIds(
-                        LeanFields.open(state, _ -> true),
-                        state,
-                        checked -> LeanFields.open(checked, MetadataFields.ID::equals))
-                : new CheckedIds(large.fieldsProducer(state), state, large::fieldsProducer);
+                ? LeanFields.open(state)
+                : large.fieldsProducer(state);
     }
 
     @Override

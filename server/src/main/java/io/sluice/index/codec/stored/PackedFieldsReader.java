@@ -1,7 +1,7 @@
 package io.sluice.index.codec.stored;
 
 import io.sluice.binary.Crc32c;
-import io.sluice.index.codec.checked.CheckedInput;
+import io.sluice.index.codec.checked.NotedBlocks;
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.StoredFieldsReader;
@@ -59,7 +59,7 @@ final class PackedFieldsReader extends StoredFieldsReader {
                     segment.getId(),
                     "");
             boolean checked = version > PackedFieldsFormat.UNCHECKED_VERSION;
-            if (!checked) in = CheckedInput.over(in, segment, PackedFieldsFormat.fileOf(segment));
+            if (!checked) in = NotedBlocks.openPart(in, segment.getId(), PackedFieldsFormat.fileOf(segment));
             CodecUtil.retrieveChecksum(in);
             in.seek(in.length() - CodecUtil.footerLength() - Long.BYTES);
             long trailerStart = in.readLong();

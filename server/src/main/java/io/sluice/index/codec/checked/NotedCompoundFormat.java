@@ -4,20 +4,16 @@ import java.io.IOException;
 import java.util.Set;
 import org.apache.lucene.codecs.CompoundDirectory;
 import org.apache.lucene.codecs.CompoundFormat;
-import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 
-/** Opens segments so that {@link CheckedReading} reaches them. */
-public final class CheckableCompoundFormat extends CompoundFormat {
-    /** Stored fields have checks of their own. */
-    private static final Set<String> ALWAYS_CHECKED = Set.of("fdt", "fdx");
-
+/** Opens segments in Lucene's own compound format, with {@link NotedBlocks} for each part. */
+public final class NotedCompoundFormat extends CompoundFormat {
     private final CompoundFormat plain;
 
-    public CheckableCompoundFormat(CompoundFormat plain) {
+    public NotedCompoundFormat(CompoundFormat plain) {
         this.plain = plain;
     }
 
@@ -28,24 +24,22 @@ public final class CheckableCompoundFormat extends CompoundFormat {
 
     @Override
     public CompoundDirectory getCompoundReader(Directory directory, SegmentInfo segment) throws IOException {
-        return new Parts(plain.getCompoundReader(directory, segment), segment.name);
+        return new Parts(plain.getCompoundReader(directory, segment), segment.getId());
     }
 
     private static final class Parts extends CompoundDirectory {
         private final CompoundDirectory plain;
-        private final String segment;
+        private final byte[] segmentId;
 
-        Parts(CompoundDirectory plain, String segment) {
+        Parts(CompoundDirectory plain, byte[] segmentId) {
             this.plain = plain;
-            this.segment = segment;
+            this.segmentId = segmentId;
         }
 
         @Override
         public IndexInput openInput(String name, IOContext context) throws IOException {
             IndexInput part = plain.openInput(name, context);
-            return ALWAYS_CHECKED.contains(String.valueOf(IndexFileNames.getExtension(name)))
-                    ? part
-                    : new CheckablePart(part, segment);
+            return context.hints().contains(Unchecked.HINT) ? part : NotedBlocks.openPart(part, segmentId, name);
         }
 
         @Override
