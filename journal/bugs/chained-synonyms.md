@@ -8,6 +8,6 @@
 
 **Fix.** Rules go through an earlier `synonym_graph`, and a filter is compiled once for each such run of steps. An older index [keeps its reading](upgrade-changes-readings.md).
 
-**Cost.** As in OpenSearch, a new index refuses an entry that the earlier filter turns into several, unless it is `lenient`.
+**Cost.** It [lost some entries](chained-synonyms-lost-entry.md), until they were read without the earlier filter.
 
 **Test.** `IndexSettingsTest.onlyANewIndexReadsRulesThroughAnEarlierSynonymGraph`.

@@ -55,10 +55,9 @@ public final class Automatons {
         count(0);
     }
 
-    /** As {@link #checkIn}, for work that other threads may go on with. */
-    static Runnable checker() {
-        LongConsumer listener = LISTENER.orElse(_ -> {});
-        return () -> listener.accept(0);
+    /** For work that other threads may go on with. */
+    static LongConsumer listener() {
+        return LISTENER.orElse(_ -> {});
     }
 
     /** A pattern may be tried on every term of a segment before any document is collected. */

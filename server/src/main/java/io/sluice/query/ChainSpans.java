@@ -1,70 +1,49 @@
 package io.sluice.query;
 
+import io.sluice.query.ChainMatcher.Hit;
+import io.sluice.query.ChainMatcher.Match;
+import io.sluice.query.ChainMatcher.Way;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.SequencedCollection;
-import java.util.TreeMap;
 import org.apache.lucene.queries.spans.SpanCollector;
 import org.apache.lucene.queries.spans.Spans;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.jspecify.annotations.Nullable;
 
-/** The matches of a {@link SpanChainQuery}: for each place of each way through the first stretch, the longest that starts there. */
+/** The matches of a {@link SpanChainQuery} in a segment: one for each place of each way through the first stretch. */
 final class ChainSpans extends Spans {
-    private static final int STEPS_BETWEEN_CHECKS = 4_096;
+    /** No slop and no length of a phrase reaches a document from further ahead. */
+    private static final long EARLIEST_START = -1L << 33;
 
-    /** A way where it was found, and the steps that led to it. */
-    private record Step(
-            WayReader reader, int start, @Nullable Step previous) {
-        int end() {
-            return start + reader.way.length();
-        }
-
-        long next() {
-            return (long) end() + reader.way.after();
-        }
-    }
-
-    private final List<List<WayReader>> stretches;
-    private final Runnable checkIn;
-    private final int[] leastWidths;
+    private final List<TermPositions> terms;
+    private final ChainMatcher matcher;
     private final TwoPhaseIterator twoPhase;
     private final DocIdSetIterator matching;
-    /** The last steps of the matches that begin at {@link #searched} and have not been given out. */
-    private final Queue<Step> found = new PriorityQueue<>((one, other) -> Integer.compare(one.end(), other.end()));
+    /** The next match of each first way. */
+    private final Queue<Match> found = new PriorityQueue<>(Comparator.comparingLong(Match::start));
 
-    private int stepsTried;
-    private int searched;
-    private @Nullable Step match;
+    private @Nullable Match match;
     private int start = -1;
+    private int end = -1;
 
-    /** @param checkIn throws to stop the work. One long document can take minutes. */
-    ChainSpans(List<List<WayReader>> stretches, Runnable checkIn) {
-        this.checkIn = checkIn;
-        this.stretches = stretches;
-        leastWidths = stretches.stream()
-                .mapToInt(ways -> ways.stream()
-                        .mapToInt(reader -> reader.way.width())
-                        .min()
-                        .orElseThrow())
-                .toArray();
-        twoPhase = new TwoPhaseIterator(new Candidates()) {
+    ChainSpans(List<List<Way>> stretches, int slop, ChainWork.Share work) {
+        terms = termsOf(stretches.stream().flatMap(List::stream).toList());
+        matcher = new ChainMatcher(stretches.subList(1, stretches.size()), slop, work);
+        twoPhase = new TwoPhaseIterator(new Candidates(stretches)) {
             @Override
             public boolean matches() throws IOException {
-                for (List<WayReader> stretch : stretches) {
-                    for (WayReader reader : stretch) reader.enter(approximation.docID());
-                }
+                for (TermPositions term : terms) term.enter(approximation.docID());
                 found.clear();
-                searched = -1;
-                start = -1;
                 match = null;
-                return findMore();
+                start = -1;
+                end = -1;
+                for (Way first : stretches.getFirst()) findNext(first, EARLIEST_START);
+                return !found.isEmpty();
             }
 
             @Override
@@ -75,45 +54,26 @@ final class ChainSpans extends Spans {
         matching = TwoPhaseIterator.asDocIdSetIterator(twoPhase);
     }
 
-    private boolean findMore() throws IOException {
-        while (found.isEmpty() && searched != NO_MORE_POSITIONS) {
-            int from = searched + 1;
-            searched = NO_MORE_POSITIONS;
-            for (WayReader reader : stretches.getFirst()) searched = Math.min(searched, reader.startFrom(from, from));
-            if (searched == NO_MORE_POSITIONS) break;
-            for (WayReader reader : stretches.getFirst()) {
-                if (reader.startFrom(searched, searched) == searched) follow(new Step(reader, searched, null));
-            }
-        }
-        return !found.isEmpty();
+    private static List<TermPositions> termsOf(List<Way> ways) {
+        return ways.stream()
+                .flatMap(way -> way.positions().stream())
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 
-    /** Steps that lead to the same position are one from there on, so the work does not grow with the product of the ways. */
-    private void follow(Step first) throws IOException {
-        SequencedCollection<Step> steps = List.of(first);
-        long earliest = searched;
-        for (int i = 1; i < stretches.size() && !steps.isEmpty(); i++) {
-            earliest += leastWidths[i - 1];
-            TreeMap<Long, Step> byNext = new TreeMap<>();
-            for (Step previous : steps) {
-                if (++stepsTried % STEPS_BETWEEN_CHECKS == 0) checkIn.run();
-                for (WayReader reader : stretches.get(i)) {
-                    long wanted = previous.next() + reader.way.before();
-                    if (wanted >= NO_MORE_POSITIONS
-                            || reader.startFrom((int) wanted, (int) earliest + reader.way.before()) != wanted) continue;
-                    Step step = new Step(reader, (int) wanted, previous);
-                    byNext.putIfAbsent(step.next(), step);
-                }
-            }
-            steps = byNext.sequencedValues();
-        }
-        if (!steps.isEmpty()) found.add(steps.getLast());
+    private void findNext(Way first, long from) throws IOException {
+        Match next = matcher.next(first, from);
+        if (next != null) found.add(next);
     }
 
+    /** Spans must come in order, though the words of a sloppy match need not. */
     @Override
     public int nextStartPosition() throws IOException {
-        match = findMore() ? found.remove() : null;
-        start = searched;
+        if (match != null) findNext(match.first(), match.start() + 1);
+        match = found.poll();
+        start = match == null ? NO_MORE_POSITIONS : Math.clamp(match.start(), 0, NO_MORE_POSITIONS - 2);
+        end = match == null ? start : Math.max(end, Math.max(start, match.last().position()) + 1);
         return start;
     }
 
@@ -124,19 +84,18 @@ final class ChainSpans extends Spans {
 
     @Override
     public int endPosition() {
-        return match == null ? start : match.end();
+        return end;
     }
 
     @Override
     public int width() {
-        return 0;
+        return Objects.requireNonNull(match).last().width();
     }
 
     @Override
     public void collect(SpanCollector collector) throws IOException {
-        Deque<Step> steps = new ArrayDeque<>();
-        for (Step step = Objects.requireNonNull(match); step != null; step = step.previous()) steps.addFirst(step);
-        for (Step step : steps) step.reader().collect(docID(), step.start(), collector);
+        for (Hit hit : Objects.requireNonNull(match).last().withPrevious())
+            hit.term().collect(hit.position(), collector);
     }
 
     @Override
@@ -146,10 +105,7 @@ final class ChainSpans extends Spans {
 
     @Override
     public float positionsCost() {
-        return (float) stretches.stream()
-                .flatMap(List::stream)
-                .mapToDouble(WayReader::matchCost)
-                .sum();
+        return (float) terms.stream().mapToDouble(TermPositions::matchCost).sum();
     }
 
     @Override
@@ -172,20 +128,48 @@ final class ChainSpans extends Spans {
         return matching.cost();
     }
 
-    /** The documents that have the words of some way through each stretch. */
-    private final class Candidates extends DocIdSetIterator {
+    /** The documents that have the words of some way through each stretch that cannot be a gap. */
+    private static final class Candidates extends DocIdSetIterator {
+        private final List<List<Way>> needed;
         private int doc = -1;
+
+        Candidates(List<List<Way>> stretches) {
+            List<List<Way>> worded = stretches.stream()
+                    .filter(ways -> ways.stream().allMatch(Candidates::hasWords))
+                    .toList();
+            needed = worded.isEmpty()
+                    ? List.of(stretches.stream()
+                            .flatMap(List::stream)
+                            .filter(Candidates::hasWords)
+                            .toList())
+                    : worded;
+        }
+
+        private static boolean hasWords(Way way) {
+            return !way.positions().stream().allMatch(List::isEmpty);
+        }
 
         @Override
         public int advance(int target) throws IOException {
             doc = target;
-            for (int i = 0; i < stretches.size() && doc != NO_MORE_DOCS; ) {
+            for (int i = 0; i < needed.size() && doc != NO_MORE_DOCS; ) {
                 int first = NO_MORE_DOCS;
-                for (WayReader reader : stretches.get(i)) first = Math.min(first, reader.candidateFrom(doc));
+                for (Way way : needed.get(i)) first = Math.min(first, earliest(way));
                 i = first == doc ? i + 1 : 0;
                 doc = first;
             }
             return doc;
+        }
+
+        /** No document from the current one up to this has all its words. */
+        private int earliest(Way way) throws IOException {
+            int earliest = doc;
+            for (List<TermPositions> forms : way.positions()) {
+                int first = forms.isEmpty() ? doc : NO_MORE_DOCS;
+                for (TermPositions term : forms) first = Math.min(first, term.documentFrom(doc));
+                earliest = Math.max(earliest, first);
+            }
+            return earliest;
         }
 
         @Override
@@ -200,8 +184,10 @@ final class ChainSpans extends Spans {
 
         @Override
         public long cost() {
-            return stretches.stream()
-                    .mapToLong(ways -> ways.stream().mapToLong(WayReader::cost).sum())
+            return needed.stream()
+                    .mapToLong(ways -> termsOf(ways).stream()
+                            .mapToLong(TermPositions::cost)
+                            .sum())
                     .min()
                     .orElseThrow();
         }

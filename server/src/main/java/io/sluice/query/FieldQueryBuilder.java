@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -20,17 +21,25 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.QueryBuilder;
+import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 import org.jspecify.annotations.Nullable;
 
 /** Lucene's walk over analyzed text, with each term looked up as its field's type demands. Used once. */
 final class FieldQueryBuilder extends QueryBuilder {
     /** In hundreds of fields it takes long enough to outlast a search. */
     private static final int LONG_TEXT = 1_000;
+
+    /** Of the combinations of the forms of a synonym's words, which n-grams multiply. */
+    private static final int MOST_SPELLED_OUT = 16;
+
+    /** Of a cut graph, for which a sloppy phrase runs one by one. */
+    private static final int MOST_READINGS = 64;
 
     private final TextMatcher matcher;
     private final MappedField field;
@@ -40,6 +49,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     private String lastTerm = "";
     private int phraseExpansions;
     private boolean sawGraph;
+    private boolean spellingOut;
 
     /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
     FieldQueryBuilder(
@@ -94,41 +104,135 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (text.length() > LONG_TEXT) Automatons.checkIn();
         meter.addText(analyzer, text.length());
         return meter.run(() -> {
+            IndexedText indexed = asIndexed(text);
             WordGraph graph = Trait.CUTS_BRANCHES.isOf(analyzer) && !Trait.SHIFTS_NODES.isOf(analyzer)
-                    ? WordGraph.ifCut(analyzer, name, text, matcher.scope())
+                    ? WordGraph.ifCut(
+                            analyzer,
+                            name,
+                            text,
+                            matcher.scope(),
+                            word -> indexed != null && indexed.synonyms().contains(word))
                     : null;
-            if (graph == null) return super.createFieldQuery(analyzer, operator, name, text, quoted, slop);
-            if (!quoted) return createFieldQuery(graph.loosely(), operator, name, false, slop);
-            Set<Query> phrases = new LinkedHashSet<>(phrasesOf(graph, operator, slop));
-            // Documents that were indexed through such filters have the positions of the spoiled graph.
-            if (field instanceof MappedText indexed && Trait.CUTS_BRANCHES.isOf(indexed.analyzer())) {
-                Query asIndexed = super.createFieldQuery(analyzer, operator, name, text, true, slop);
-                if (asIndexed != null) phrases.add(asIndexed);
-            }
-            return phrases.isEmpty() ? null : Queries.best(List.copyOf(phrases), 0);
+            Wording own = indexed != null
+                            && matcher.analyzer() == null
+                            && !indexed.row().isGap()
+                    ? indexed.row()
+                    : null;
+            return quoted ? phrase(text, graph, own, slop) : words(text, graph, own, operator);
         });
     }
 
-    private List<Query> phrasesOf(WordGraph graph, BooleanClause.Occur operator, int slop) {
-        if (!graph.hasWords()) return List.of();
-        if (graph.isFlat()) {
-            Query phrase = createFieldQuery(graph.loosely(), operator, field.name(), true, slop);
-            return phrase == null ? List.of() : List.of(phrase);
+    private @Nullable Query phrase(String text, @Nullable WordGraph graph, @Nullable Wording own, int slop) {
+        Set<@Nullable Query> phrases = new LinkedHashSet<>();
+        if (graph != null) phrases.add(phraseOf(graph, slop));
+        // Documents that were indexed through such filters have the positions of the spoiled graph.
+        if (graph == null || (field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer())))
+            phrases.add(super.createFieldQuery(analyzer, BooleanClause.Occur.MUST, field.name(), text, true, slop));
+        if (own != null) {
+            Query indexed = queryOf(own, true, slop);
+            if (!phrases.contains(indexed)) phrases.add(Queries.boost(indexed, asOneWord(own)));
+            // With slop, Lucene takes two repeated terms for the same if a document has them at one position.
+            if (slop > 0 && own.repeatsAWord()) phrases.add(Queries.boost(queryOf(own, true, 0), asOneWord(own)));
         }
-        if (slop == 0 && hasPositions(field)) {
-            try {
-                return List.of(
-                        phrases(other -> new GraphPhrase(matcher.scope(), other, phraseExpansions).build(graph)));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        List<Query> any = phrases.stream().filter(Objects::nonNull).toList();
+        return any.isEmpty() ? null : Queries.best(any, 0);
+    }
+
+    private @Nullable Query words(
+            String text, @Nullable WordGraph graph, @Nullable Wording own, BooleanClause.Occur operator) {
+        Query usual = graph == null
+                ? super.createFieldQuery(analyzer, operator, field.name(), text, false, 0)
+                : wordsOf(graph, operator);
+        if (usual == null || own == null || group.size() > 1) return usual;
+        var all = new BooleanQuery.Builder();
+        for (String word : own.distinctForms())
+            all.add(new TermQuery(new Term(field.name(), word)), BooleanClause.Occur.MUST);
+        return new OrOwnWords(usual, all.build(), asOneWord(own));
+    }
+
+    /** The boost with which a text as indexed adds hits, and leaves the scores of the others. */
+    private static float asOneWord(Wording own) {
+        return 1f / own.words();
+    }
+
+    /** Null unless the field's documents could have the text otherwise than the paths of the query's analysis. */
+    private @Nullable IndexedText asIndexed(String text) {
+        if (!(field instanceof MappedText words)) return null;
+        Meter meter = matcher.scope().meter();
+        boolean tangled = Trait.TANGLES_PATHS.isOf(analyzer)
+                && IndexedText.of(analyzer, field.name(), text, meter).branches();
+        if (!tangled && !Trait.BRANCHES.isOf(words.analyzer()) && !Trait.ADDS_SYNONYMS.isOf(words.analyzer()))
+            return null;
+        IndexedText indexed = IndexedText.of(words.analyzer(), field.name(), text, meter);
+        boolean stacksRepeats = !indexed.synonyms().isEmpty() && indexed.row().repeatsAWord();
+        return tangled || indexed.branches() || stacksRepeats ? indexed : null;
+    }
+
+    private @Nullable Query phraseOf(WordGraph graph, int slop) {
+        Wording row = GraphPhrase.asRow(graph.stretches());
+        if (row != null) return row.isGap() ? null : queryOf(row, true, slop);
+        spellingOut = slop > 0
+                && graph.readingCount() <= MOST_READINGS
+                && matcher.scope().maySpellOut();
+        if (spellingOut) {
+            return Queries.best(
+                    graph.readings().stream()
+                            .filter(reading -> !reading.isGap())
+                            .map(reading -> queryOf(reading, true, slop))
+                            .toList(),
+                    0);
         }
-        List<Query> phrases = new ArrayList<>();
-        graph.forEachPhrase(tokens -> {
-            Query phrase = createFieldQuery(tokens, operator, field.name(), true, slop);
-            if (phrase != null) phrases.add(phrase);
-        });
-        return phrases;
+        try {
+            return phrases(other -> graphPhrase(other, slop).build(graph.stretches()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private GraphPhrase graphPhrase(String name, int slop) {
+        return new GraphPhrase(matcher.scope(), name, slop, phraseExpansions);
+    }
+
+    /** A clause for each stretch, as Lucene makes of a whole graph. A stretch that can be a gap is not needed. */
+    private @Nullable Query wordsOf(WordGraph graph, BooleanClause.Occur operator) {
+        List<Query> all = new ArrayList<>();
+        List<Query> needed = new ArrayList<>();
+        for (List<Wording> stretch : graph.stretches()) {
+            List<Wording> worded = stretch.stream().filter(way -> !way.isGap()).toList();
+            if (worded.isEmpty()) continue;
+            all.add(anyOf(worded));
+            if (worded.size() == stretch.size()) needed.add(all.getLast());
+        }
+        if (all.isEmpty()) return null;
+        Query usual = joined(all, operator);
+        return needed.isEmpty() || needed.size() == all.size()
+                ? usual
+                : new OrOwnWords(usual, joined(needed, operator), 1);
+    }
+
+    private Query joined(List<Query> stretches, BooleanClause.Occur operator) {
+        if (stretches.size() == 1 && !(stretches.getFirst() instanceof BooleanQuery)) return stretches.getFirst();
+        var joined = new BooleanQuery.Builder();
+        for (Query stretch : stretches) joined.add(stretch, operator);
+        return joined.build();
+    }
+
+    /** Only a form that is spelled out can be fuzzy, and scores by its own rarity. */
+    private Query anyOf(List<Wording> ways) {
+        Wording word = GraphPhrase.asRow(List.of(ways));
+        if (word != null) return queryOf(word, false, 0);
+        sawGraph = true;
+        return newGraphSynonymQuery(ways.stream()
+                .flatMap(way -> way.words() > 1 && way.combinations() > MOST_SPELLED_OUT
+                        ? Stream.of(way)
+                        : way.spelledOut().stream())
+                .map(way -> queryOf(way, getAutoGenerateMultiTermSynonymsPhraseQuery(), 0))
+                .iterator());
+    }
+
+    private Query queryOf(Wording words, boolean quoted, int slop) {
+        return Objects.requireNonNull(
+                createFieldQuery(words.tokens(), BooleanClause.Occur.MUST, field.name(), quoted, slop));
     }
 
     @Override
@@ -141,6 +245,10 @@ final class FieldQueryBuilder extends QueryBuilder {
     @Override
     protected Query analyzeGraphBoolean(String name, TokenStream stream, BooleanClause.Occur operator)
             throws IOException {
+        // Lucene fails on a graph that a filter such as [unique] has left with no path to its end.
+        if (Trait.TANGLES_PATHS.isOf(analyzer)
+                && !new GraphTokenStreamFiniteStrings(stream).getFiniteStrings().hasNext())
+            return analyzeMultiBoolean(name, stream, operator);
         sawGraph = true;
         return super.analyzeGraphBoolean(name, stream, operator);
     }
@@ -167,7 +275,12 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     @Override
     protected Query analyzePhrase(String name, TokenStream stream, int slop) throws IOException {
-        return phrases(other -> super.analyzePhrase(other, stream, slop));
+        Query phrase = phrases(other -> super.analyzePhrase(other, stream, slop));
+        // Once its prefix is expanded, Lucene counts each word of a phrase as a clause.
+        if (spellingOut && phraseExpansions > 0 && phrase instanceof PhraseQuery words) {
+            for (int i = 1; i < words.getTerms().length; i++) matcher.scope().countClause();
+        }
+        return phrase;
     }
 
     @Override
@@ -178,8 +291,10 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     @Override
     protected Query analyzeGraphPhrase(TokenStream stream, String name, int slop) throws IOException {
-        if (slop > 0) return super.analyzeGraphPhrase(stream, name, slop);
-        return phrases(other -> new GraphPhrase(matcher.scope(), other, phraseExpansions).build(stream));
+        spellingOut =
+                slop > 0 && GraphPhrase.hasFewPaths(stream) && matcher.scope().maySpellOut();
+        if (spellingOut) return super.analyzeGraphPhrase(stream, name, slop);
+        return phrases(other -> graphPhrase(other, slop).build(stream));
     }
 
     private interface PhraseBuilder {
@@ -215,12 +330,22 @@ final class FieldQueryBuilder extends QueryBuilder {
     }
 
     private static Query withLastWord(Query query, UnaryOperator<Query> change) {
+        if (query instanceof OrOwnWords readings) {
+            Query last = lastWord(readings.usual);
+            return readings.withEach(words -> lastWord(words).equals(last) ? withLastWord(words, change) : words);
+        }
         if (!(query instanceof BooleanQuery bool) || bool.clauses().isEmpty()) return change.apply(query);
         List<BooleanClause> clauses = bool.clauses();
         return new BooleanQuery.Builder()
                 .add(clauses.subList(0, clauses.size() - 1))
                 .add(change.apply(clauses.getLast().query()), clauses.getLast().occur())
                 .build();
+    }
+
+    private static Query lastWord(Query query) {
+        return query instanceof BooleanQuery bool && !bool.clauses().isEmpty()
+                ? bool.clauses().getLast().query()
+                : query;
     }
 
     private Query asPrefix(Query lastWord) {

@@ -1,120 +1,145 @@
 package io.sluice.query;
 
 import io.sluice.query.SpanChainQuery.Way;
-import io.sluice.query.WordGraph.Link;
-import io.sluice.query.WordGraph.Margins;
-import io.sluice.query.WordGraph.Path;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
-import org.apache.lucene.queries.spans.SpanNearQuery;
-import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An exact phrase with synonyms of several words. As spans it grows with the sum of the alternatives, where a phrase
- * for each path grows with their product, and it scores as in OpenSearch.
+ * A phrase with synonyms of several words. As spans it grows with the sum of the alternatives, where a phrase for each path grows with
+ * their product. An exact one scores as in OpenSearch.
  *
  * @param expansions how many terms the last word may be a prefix of, or 0 if it is a whole word
  */
-record GraphPhrase(QueryScope scope, String field, int expansions) {
-    SpanQuery build(TokenStream tokens) throws IOException {
-        tokens.reset();
+record GraphPhrase(QueryScope scope, String field, int slop, int expansions) {
+    /** Whether a query has clauses enough for a phrase of each path. */
+    static boolean hasFewPaths(TokenStream tokens) throws IOException {
+        var paths = new GraphTokenStreamFiniteStrings(tokens).getFiniteStrings();
+        for (int left = IndexSearcher.getMaxClauseCount(); left > 0 && paths.hasNext(); left--) paths.next();
+        return !paths.hasNext();
+    }
+
+    /** The whole phrase as one row, or null unless each stretch has a single word at one position, or none. */
+    static @Nullable Wording asRow(List<List<Wording>> stretches) {
+        List<List<String>> row = new ArrayList<>();
+        for (List<Wording> stretch : trimmed(stretches)) {
+            Wording first = stretch.getFirst();
+            for (Wording other : stretch) {
+                if (other.words() > 1
+                        || other.start() != first.start()
+                        || other.positions().size() != first.positions().size()) return null;
+            }
+            for (int at = 0; at < first.positions().size(); at++) row.add(formsAt(stretch, at));
+        }
+        return new Wording(row);
+    }
+
+    private static List<String> formsAt(List<Wording> stretch, int at) {
+        return stretch.stream()
+                .flatMap(wording -> wording.positions().get(at).stream())
+                .distinct()
+                .toList();
+    }
+
+    Query build(TokenStream tokens) throws IOException {
         var graph = new GraphTokenStreamFiniteStrings(tokens);
         int[] joints = graph.articulationPoints();
-        List<List<Path>> stretches = new ArrayList<>();
+        List<List<Wording>> stretches = new ArrayList<>();
         for (int i = 0; i <= joints.length; i++) {
             var paths = graph.getFiniteStrings(i == 0 ? 0 : joints[i - 1], i == joints.length ? -1 : joints[i]);
-            stretches.add(new ArrayList<>());
-            while (paths.hasNext()) stretches.getLast().add(counted(read(paths.next())));
+            // A filter such as [unique] can leave a graph with no path to its end.
+            if (!paths.hasNext()) return Queries.best(List.of(), 0);
+            List<Wording> stretch = new ArrayList<>();
+            while (paths.hasNext()) {
+                if (stretch.size() == IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
+                stretch.add(read(paths.next()));
+            }
+            stretches.add(stretch);
         }
-        return chain(stretches);
+        return build(stretches);
     }
 
-    SpanQuery build(WordGraph graph) {
-        graph.stretches().forEach(paths -> paths.forEach(this::counted));
-        return chain(graph.stretches());
+    /** If the last stretch can be a gap, the word before it can be the prefix. */
+    Query build(List<List<Wording>> stretches) {
+        List<Query> chains = new ArrayList<>();
+        for (var rest = trimmed(stretches); !rest.isEmpty(); rest = trimmed(rest.subList(0, rest.size() - 1))) {
+            chains.add(chain(rest));
+            if (expansions == 0 || rest.getLast().stream().noneMatch(Wording::isGap)) break;
+        }
+        return Queries.best(chains, 0);
     }
 
-    private Path counted(Path path) {
-        path.words().forEach(_ -> scope.countClause());
-        return path;
-    }
-
-    private static Path read(TokenStream tokens) throws IOException {
+    private Wording read(TokenStream tokens) throws IOException {
         TermToBytesRefAttribute bytes = tokens.getAttribute(TermToBytesRefAttribute.class);
         PositionIncrementAttribute increment = tokens.getAttribute(PositionIncrementAttribute.class);
-        List<Link> words = new ArrayList<>();
-        int before = 0;
+        List<List<String>> positions = new ArrayList<>();
         while (tokens.incrementToken()) {
-            int gap = Math.max(0, increment.getPositionIncrement() - 1);
-            if (words.isEmpty()) before = gap;
-            int from = words.isEmpty() ? 0 : words.getLast().to() + gap;
-            words.add(new Link(from, from + 1, bytes.getBytesRef().utf8ToString()));
+            for (int gap = increment.getPositionIncrement() - 1; gap > 0; gap--) positions.add(List.of());
+            positions.add(List.of(bytes.getBytesRef().utf8ToString()));
         }
-        return new Path(new Margins(before, 0), words);
+        scope.meter().addBytes(WordGraph.BYTES_FOR_A_POSITION * (1L + positions.size()));
+        return new Wording(positions);
     }
 
     /** Stop words at the ends of the phrase ask for nothing. */
-    private SpanQuery chain(List<List<Path>> stretches) {
-        // A filter such as [unique] can leave a graph with no path to its end.
-        if (stretches.stream().anyMatch(List::isEmpty)) return new SpanOrQuery();
-        int last = stretches.size() - 1;
-        while (last >= 0 && isGap(stretches.get(last))) last--;
+    private static List<List<Wording>> trimmed(List<List<Wording>> stretches) {
+        List<List<Wording>> rest =
+                new ArrayList<>(stretches.stream().dropWhile(GraphPhrase::isGap).toList());
+        while (!rest.isEmpty() && isGap(rest.getLast())) rest.removeLast();
+        if (rest.isEmpty()) return rest;
+        rest.set(
+                0,
+                rest.getFirst().stream()
+                        .map(first ->
+                                first.part(first.start(), first.positions().size()))
+                        .toList());
+        rest.set(
+                rest.size() - 1,
+                rest.getLast().stream().map(last -> last.part(0, last.end())).toList());
+        return rest;
+    }
+
+    private static boolean isGap(List<Wording> stretch) {
+        return stretch.stream().allMatch(Wording::isGap);
+    }
+
+    private SpanChainQuery chain(List<List<Wording>> stretches) {
         List<List<Way>> chain = new ArrayList<>();
-        int gap = 0;
-        for (int i = 0; i <= last; i++) {
-            if (isGap(stretches.get(i))) {
-                gap += stretches.get(i).getFirst().margins().before();
-                continue;
-            }
-            List<Way> ways = new ArrayList<>();
-            for (Path path : stretches.get(i)) {
-                int before = chain.isEmpty() ? 0 : gap + path.margins().before();
-                int after = i == last ? 0 : path.margins().after();
-                ways.add(new Way(inOrder(path, i == last), before, path.length(), after));
-            }
+        for (List<Wording> stretch : stretches) {
+            boolean endsInPrefix = expansions > 0 && chain.size() == stretches.size() - 1;
+            List<Way> ways =
+                    stretch.stream().map(wording -> way(wording, endsInPrefix)).toList();
+            SpanChainQuery.forms(List.of(ways)).forEach(_ -> scope.countClause());
             chain.add(ways);
-            gap = 0;
         }
-        if (chain.size() > 1) {
-            var query = new SpanChainQuery(field, chain);
-            scope.meter().addBytes(query.bytes());
-            return query;
-        }
-        SpanQuery[] any = chain.stream().flatMap(List::stream).map(Way::words).toArray(SpanQuery[]::new);
-        return any.length == 1 ? any[0] : new SpanOrQuery(any);
+        return new SpanChainQuery(field, chain, slop);
     }
 
-    private static boolean isGap(List<Path> stretch) {
-        return stretch.getFirst().words().isEmpty();
-    }
-
-    private SpanQuery inOrder(Path path, boolean endsPhrase) {
-        SpanNearQuery.Builder near = SpanNearQuery.newOrderedNearQuery(field);
-        int node = 0;
-        for (Link link : path.words()) {
-            SpanQuery word = word(
-                    new Term(field, Objects.requireNonNull(link.word())), endsPhrase && link.to() == path.length());
-            if (path.words().size() == 1) return word;
-            if (link.from() > node) near.addGap(link.from() - node);
-            near.addClause(word);
-            node = link.to();
+    private Way way(Wording wording, boolean endsInPrefix) {
+        List<List<SpanQuery>> positions = new ArrayList<>();
+        for (List<String> forms : wording.positions()) {
+            boolean isPrefix =
+                    endsInPrefix && positions.size() == wording.positions().size() - 1;
+            positions.add(forms.stream().map(form -> word(form, isPrefix)).toList());
         }
-        return near.build();
+        return new Way(positions);
     }
 
-    private SpanQuery word(Term term, boolean endsPhrase) {
-        if (!endsPhrase || expansions == 0) return new SpanTermQuery(term);
+    private SpanQuery word(String form, boolean isPrefix) {
+        Term term = new Term(field, form);
+        if (!isPrefix) return new SpanTermQuery(term);
         var prefix = new SpanMultiTermQueryWrapper<>(new PrefixQuery(term));
         prefix.setRewriteMethod(new SpanMultiTermQueryWrapper.TopTermsSpanBooleanQueryRewrite(expansions));
         return prefix;

@@ -12,6 +12,7 @@ final class MinimumShouldMatch {
     private MinimumShouldMatch() {}
 
     static Query apply(Query query, @Nullable String rule) {
+        if (query instanceof OrOwnWords readings) return readings.withEach(reading -> apply(reading, rule));
         if (rule == null || !(query instanceof BooleanQuery bool)) return query;
         int required = required(bool.getClauses(BooleanClause.Occur.SHOULD).size(), rule);
         if (required <= 0) return query;

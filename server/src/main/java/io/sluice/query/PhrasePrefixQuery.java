@@ -15,6 +15,7 @@ import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
@@ -69,6 +70,9 @@ final class PhrasePrefixQuery extends Query {
                                 .map(path -> from(path, maxExpansions))
                                 .toList(),
                         0);
+            }
+            case BoostQuery boosted -> {
+                return Queries.boost(from(boosted.getQuery(), maxExpansions), boosted.getBoost());
             }
             default -> {
                 return query;

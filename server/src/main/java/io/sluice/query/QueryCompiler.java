@@ -34,7 +34,11 @@ public final class QueryCompiler {
 
     /** Whatever is wrong with the query is a 400. The same JSON and schema give equal queries. */
     public static CompiledQuery compile(Schema schema, JsonNode query, long nowMillis) {
-        var scope = new QueryScope(schema, nowMillis);
+        return compile(schema, query, nowMillis, false);
+    }
+
+    private static CompiledQuery compile(Schema schema, JsonNode query, long nowMillis, boolean compact) {
+        var scope = new QueryScope(schema, nowMillis, compact);
         try {
             Query compiled =
                     Queries.requireFiniteBoosts(Automatons.sharingEffort(() -> new QueryCompiler(scope).query(query)));
@@ -42,6 +46,7 @@ public final class QueryCompiler {
                 Automatons.count(scope.phrases().bytesFor(compiled));
             return new CompiledQuery(compiled, scope.usedNow(), scope.phrases().mostBytes(), scope.lists());
         } catch (IndexSearcher.TooManyClauses e) {
+            if (scope.hasSpelledOut()) return compile(schema, query, nowMillis, true);
             throw new SluiceException(
                     400, "too_many_clauses", "a query may have at most " + e.getMaxClauseCount() + " clauses");
         } catch (BadDateException e) {

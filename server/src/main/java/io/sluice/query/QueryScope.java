@@ -24,7 +24,12 @@ final class QueryScope {
     private long automatonBytes;
     private final PhraseMemory phrases = new PhraseMemory();
 
-    QueryScope(Schema schema, long nowMillis) {
+    private final boolean compact;
+    private boolean spelledOut;
+
+    /** @param compact see {@link #maySpellOut} */
+    QueryScope(Schema schema, long nowMillis, boolean compact) {
+        this.compact = compact;
         this.schema = schema;
         this.nowMillis = nowMillis;
     }
@@ -79,6 +84,19 @@ final class QueryScope {
     /** Called before each leaf is built, so that an oversized query is refused before it takes time or memory. */
     void countClause() {
         if (++clauses > IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
+    }
+
+    /**
+     * Asked by a sloppy phrase that would take a clause for each combination of its synonyms, and so score as in OpenSearch. A query
+     * that has too many clauses then is compiled again, compactly.
+     */
+    boolean maySpellOut() {
+        spelledOut = !compact;
+        return spelledOut;
+    }
+
+    boolean hasSpelledOut() {
+        return spelledOut;
     }
 
     /** About how many lists of documents the query reads at once, apart from those of long phrases. */

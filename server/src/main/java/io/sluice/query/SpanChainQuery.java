@@ -2,12 +2,18 @@ package io.sluice.query;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermStates;
+import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanWeight;
 import org.apache.lucene.queries.spans.Spans;
@@ -16,40 +22,41 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One way through each stretch, each right after the last. It scores as Lucene's ordered spans do, but those never go back, and so miss
- * a match when the ways differ in length.
+ * One way through each stretch, each right after the last. It matches what a phrase with this slop would for any choice of ways, and
+ * scores as Lucene's ordered spans do. Those never go back, and so miss a match when the ways differ in length.
  */
 final class SpanChainQuery extends SpanQuery {
-    /** @param before how many positions with any word or none come ahead of it */
-    record Way(SpanQuery words, int before, int length, int after) {
-        int width() {
-            return before + length + after;
+    /** @param positions the terms or prefixes of which each must have one. Any word or none will do for one that lists none. */
+    record Way(List<List<SpanQuery>> positions) {
+        <T> List<List<T>> map(Function<SpanQuery, List<T>> change) {
+            return positions.stream()
+                    .map(forms -> forms.stream()
+                            .flatMap(form -> change.apply(form).stream())
+                            .toList())
+                    .toList();
         }
     }
-
-    private static final int BYTES_FOR_A_REMEMBERED_START = 56;
 
     private final String field;
     private final List<List<Way>> stretches;
+    private final int slop;
 
-    SpanChainQuery(String field, List<List<Way>> stretches) {
+    SpanChainQuery(String field, List<List<Way>> stretches, int slop) {
         this.field = field;
         this.stretches = stretches;
+        this.slop = slop;
     }
 
-    /** The most that its readers remember at once, in any document. */
-    long bytes() {
-        long starts = 0;
-        long leeway = 0;
+    static Set<SpanQuery> forms(List<List<Way>> stretches) {
+        Set<SpanQuery> forms = new LinkedHashSet<>();
         for (List<Way> stretch : stretches) {
-            starts += leeway * stretch.size();
-            IntSummaryStatistics widths = stretch.stream().mapToInt(Way::width).summaryStatistics();
-            leeway += widths.getMax() - widths.getMin();
+            for (Way way : stretch) way.positions().forEach(forms::addAll);
         }
-        return starts * BYTES_FOR_A_REMEMBERED_START;
+        return forms;
     }
 
     @Override
@@ -57,54 +64,64 @@ final class SpanChainQuery extends SpanQuery {
         return field;
     }
 
+    /** Each prefix becomes its terms, so that a word that is also among them is not found twice at one position. */
     @Override
     public Query rewrite(IndexSearcher searcher) throws IOException {
-        List<List<Way>> rewritten = new ArrayList<>();
-        boolean changed = false;
-        for (List<Way> stretch : stretches) {
-            rewritten.add(new ArrayList<>());
-            for (Way way : stretch) {
-                var words = (SpanQuery) way.words().rewrite(searcher);
-                changed |= !words.equals(way.words());
-                rewritten.getLast().add(new Way(words, way.before(), way.length(), way.after()));
-            }
+        Map<SpanQuery, List<SpanQuery>> expanded = new HashMap<>();
+        for (SpanQuery form : forms(stretches)) {
+            // One without terms stays, or it would be taken for a gap.
+            var terms = (SpanQuery) form.rewrite(searcher);
+            if (terms instanceof SpanOrQuery any && any.getClauses().length > 0)
+                expanded.put(form, List.of(any.getClauses()));
+            else if (!terms.equals(form)) expanded.put(form, List.of(terms));
         }
-        return changed ? new SpanChainQuery(field, rewritten) : this;
+        if (expanded.isEmpty()) return this;
+        return new SpanChainQuery(
+                field,
+                stretches.stream()
+                        .map(ways -> ways.stream()
+                                .map(way -> new Way(way.map(form -> expanded.getOrDefault(form, List.of(form)))))
+                                .toList())
+                        .toList(),
+                slop);
     }
 
     @Override
     public SpanWeight createWeight(IndexSearcher searcher, ScoreMode mode, float boost) throws IOException {
-        List<SpanWeight> weights = new ArrayList<>();
-        for (List<Way> stretch : stretches) {
-            for (Way way : stretch) weights.add(way.words().createWeight(searcher, mode, boost));
-        }
-        Runnable checkIn = Automatons.checker();
-        return new SpanWeight(this, searcher, mode.needsScores() ? getTermStates(weights) : null, boost) {
+        Map<SpanQuery, SpanWeight> weights = new LinkedHashMap<>();
+        for (SpanQuery form : forms(stretches)) weights.put(form, form.createWeight(searcher, mode, boost));
+        var work = new ChainWork(Automatons.listener());
+        return new SpanWeight(this, searcher, mode.needsScores() ? getTermStates(weights.values()) : null, boost) {
             @Override
             public void extractTermStates(Map<Term, TermStates> states) {
-                for (SpanWeight weight : weights) weight.extractTermStates(states);
+                for (SpanWeight weight : weights.values()) weight.extractTermStates(states);
             }
 
             @Override
             public @Nullable Spans getSpans(LeafReaderContext leaf, Postings postings) throws IOException {
-                var weightOfWay = weights.iterator();
-                List<List<WayReader>> readers = new ArrayList<>();
-                for (List<Way> stretch : stretches) {
-                    readers.add(new ArrayList<>());
-                    for (Way way : stretch) {
-                        SpanWeight weight = weightOfWay.next();
-                        Spans spans = weight.getSpans(leaf, postings);
-                        if (spans != null)
-                            readers.getLast().add(new WayReader(way, spans, () -> weight.getSpans(leaf, postings)));
-                    }
-                    if (readers.getLast().isEmpty()) return null;
+                ChainWork.Share share = work.share();
+                Map<SpanQuery, List<TermPositions>> readers = new HashMap<>();
+                for (var form : weights.entrySet()) {
+                    IOSupplier<@Nullable Spans> opener = () -> form.getValue().getSpans(leaf, postings);
+                    Spans spans = opener.get();
+                    if (spans != null) readers.put(form.getKey(), List.of(new TermPositions(spans, opener, share)));
                 }
-                return new ChainSpans(readers, checkIn);
+                List<List<ChainMatcher.Way>> found = new ArrayList<>();
+                for (List<Way> stretch : stretches) {
+                    found.add(stretch.stream()
+                            .filter(way -> way.positions().stream()
+                                    .allMatch(forms ->
+                                            forms.isEmpty() || forms.stream().anyMatch(readers::containsKey)))
+                            .map(way -> new ChainMatcher.Way(way.map(form -> readers.getOrDefault(form, List.of()))))
+                            .toList());
+                    if (found.getLast().isEmpty()) return null;
+                }
+                return new ChainSpans(found, slop, share);
             }
 
             @Override
             public boolean isCacheable(LeafReaderContext leaf) {
-                return weights.stream().allMatch(weight -> weight.isCacheable(leaf));
+                return weights.values().stream().allMatch(weight -> weight.isCacheable(leaf));
             }
         };
     }
@@ -112,25 +129,22 @@ final class SpanChainQuery extends SpanQuery {
     @Override
     public void visit(QueryVisitor visitor) {
         if (!visitor.acceptField(field)) return;
-        QueryVisitor all = visitor.getSubVisitor(Occur.MUST, this);
-        for (List<Way> stretch : stretches) {
-            QueryVisitor any = all.getSubVisitor(Occur.SHOULD, this);
-            for (Way way : stretch) way.words().visit(any);
-        }
+        QueryVisitor any = visitor.getSubVisitor(Occur.SHOULD, this);
+        for (SpanQuery form : forms(stretches)) form.visit(any);
     }
 
     @Override
     public String toString(String defaultField) {
-        return "spanChain(" + stretches + ")";
+        return "spanChain(" + stretches + ")~" + slop;
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof SpanChainQuery chain && stretches.equals(chain.stretches);
+        return other instanceof SpanChainQuery chain && slop == chain.slop && stretches.equals(chain.stretches);
     }
 
     @Override
     public int hashCode() {
-        return 31 * classHash() + stretches.hashCode();
+        return Objects.hash(classHash(), stretches, slop);
     }
 }

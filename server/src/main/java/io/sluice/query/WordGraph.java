@@ -6,7 +6,6 @@ import io.sluice.mapping.analysis.WholeGraph;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -16,7 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -28,160 +27,122 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A text's token graph with its stop words still in it. Dropping one from the start or end of a synonym cuts that synonym's path, and
- * Lucene then loses it, or joins it to another. So does {@code remove_duplicates}, to two synonyms that start alike. This lays the paths out again without those words.
+ * Lucene then loses it, or joins it to another. So does {@code remove_duplicates}, to two synonyms that start alike.
  */
 final class WordGraph {
-    /** For each link of each path, and for the path itself. */
-    private static final int BYTES_FOR_A_LINK = 96;
+    /** For each position of each path, and for the path itself. */
+    static final int BYTES_FOR_A_POSITION = 96;
 
-    /** @param word null if it is dropped */
-    record Link(int from, int to, @Nullable String word) {}
+    /** All the tokens from one node to another. */
+    private static final class Link {
+        final int to;
+        final Set<String> forms = new LinkedHashSet<>();
+        /** Whether one of them is the text's own, and no synonym. */
+        boolean own;
 
-    /** How many words were dropped from each end of a path. */
-    record Margins(int before, int after) {}
+        boolean keepsOwn;
 
-    /** One way through a stretch. Its links are counted from its first word that is kept. */
-    record Path(Margins margins, List<Link> words) {
-        static Path of(List<Link> links) {
-            int first = 0;
-            while (first < links.size() && links.get(first).word() == null) first++;
-            List<Link> words = new ArrayList<>();
-            for (int i = first; i < links.size(); i++) {
-                String word = links.get(i).word();
-                if (word != null) words.add(new Link(i - first, i - first + 1, word));
-            }
-            int length = words.isEmpty() ? 0 : words.getLast().to();
-            return new Path(new Margins(first, links.size() - first - length), words);
-        }
-
-        int length() {
-            return words.isEmpty() ? 0 : words.getLast().to();
+        Link(int to) {
+            this.to = to;
         }
     }
 
-    /** The paths between each two nodes at which all meet. */
-    private final List<List<Path>> stretches = new ArrayList<>();
+    /** By the node that they leave, and the one that they reach. */
+    private final TreeMap<Integer, Map<Integer, Link>> links = new TreeMap<>();
 
+    private final List<List<Wording>> stretches = new ArrayList<>();
+    private boolean drops;
+    private boolean twoPathsStartAlike;
     private boolean cut;
 
-    private WordGraph(List<Link> links, Meter meter) {
-        TreeMap<Integer, List<Link>> leaving = new TreeMap<>();
-        for (Link link : links)
-            leaving.computeIfAbsent(link.from(), _ -> new ArrayList<>()).add(link);
-        leaving.values().forEach(WordGraph::removeGapsBesideWords);
-        for (int start = 0, end; !leaving.isEmpty() && start <= leaving.lastKey(); start = end) {
-            end = start + 1;
-            for (int node = start; node < end; node++) {
-                for (Link link : leaving.computeIfAbsent(node, at -> List.of(new Link(at, at + 1, null))))
-                    end = Math.max(end, link.to());
-            }
-            addStretch(paths(leaving, start, end, meter));
-        }
-    }
+    private WordGraph() {}
 
-    /** Null if the text's graph is whole without its stop words. */
-    static @Nullable WordGraph ifCut(Analyzer analyzer, String field, String text, QueryScope scope) {
+    /**
+     * Null if the text's graph is whole without its stop words.
+     *
+     * @param addedByIndexing whether a document of this text would be given that word as a synonym
+     */
+    static @Nullable WordGraph ifCut(
+            Analyzer analyzer, String field, String text, QueryScope scope, Predicate<String> addedByIndexing) {
         try (TokenStream tokens = new QueryTokens(analyzer.tokenStream(field, text), scope, 1, false)) {
             var whole = new WholeGraph();
-            List<Link> links = whole.during(() -> read(tokens));
-            boolean spoiled = whole.wasMended() || (Trait.KEEPS_POSITION.isOf(analyzer) && twoPathsStartAlike(links));
-            if (!spoiled && links.stream().allMatch(link -> link.word() != null)) return null;
-            WordGraph graph = new WordGraph(links, scope.meter());
-            return spoiled || graph.cut ? graph : null;
+            WordGraph graph = whole.during(() -> read(tokens));
+            graph.cut = whole.wasMended() || (Trait.KEEPS_POSITION.isOf(analyzer) && graph.twoPathsStartAlike);
+            if (!graph.cut && !graph.drops) return null;
+            graph.findStretches(scope.meter(), addedByIndexing);
+            return graph.cut ? graph : null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static boolean twoPathsStartAlike(List<Link> links) {
-        Set<Link> starts = new HashSet<>();
-        return links.stream()
-                .anyMatch(link -> link.word() != null && !starts.add(new Link(link.from(), link.from(), link.word())));
-    }
-
-    boolean hasWords() {
-        return stretches.stream().anyMatch(paths -> !paths.getFirst().words().isEmpty());
-    }
-
-    /** Whether the forms of each stretch are single words at one position. */
-    boolean isFlat() {
-        return stretches.stream()
-                .allMatch(paths ->
-                        paths.getFirst().length() <= 1 && byShape(paths).size() == 1);
-    }
-
-    List<List<Path>> stretches() {
+    /** The wordings between each two nodes at which all paths meet. One is a gap only if the text itself has nothing else there. */
+    List<List<Wording>> stretches() {
         return stretches;
     }
 
-    /** Every path, for a query in which the stretches need not follow each other, or if the graph {@link #isFlat}. */
-    TokenStream loosely() {
-        return laidOut(stretches);
+    double readingCount() {
+        return stretches.stream()
+                .mapToDouble(
+                        ways -> ways.stream().mapToDouble(Wording::combinations).sum())
+                .reduce(1, (one, other) -> one * other);
     }
 
-    /**
-     * For a phrase with slop: every way through the text. Only if those are too many do single words share a position, since Lucene then
-     * counts each position as a clause.
-     */
-    void forEachPhrase(Consumer<TokenStream> action) {
-        List<List<List<Path>>> choices = stretches.stream()
-                .map(paths -> paths.stream().map(List::of).toList())
-                .toList();
-        if (combinations(choices) > IndexSearcher.getMaxClauseCount())
-            choices = stretches.stream().map(WordGraph::byShape).toList();
-        double count = combinations(choices);
-        if (count > IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
-        for (int phrase = 0; phrase < count; phrase++) {
-            List<List<Path>> chosen = new ArrayList<>();
-            int rest = phrase;
-            for (List<List<Path>> choice : choices) {
-                chosen.add(choice.get(rest % choice.size()));
-                rest /= choice.size();
-            }
-            action.accept(laidOut(chosen));
-        }
+    /** Each way through the whole text, with one form of each word. */
+    List<Wording> readings() {
+        return Wording.eachChoice(stretches.stream()
+                .map(ways ->
+                        ways.stream().flatMap(way -> way.spelledOut().stream()).toList())
+                .toList());
     }
 
-    private static double combinations(List<List<List<Path>>> choices) {
-        return choices.stream().mapToDouble(List::size).reduce(1, (one, other) -> one * other);
-    }
-
-    private static List<List<Path>> byShape(List<Path> paths) {
-        Map<Record, List<Path>> groups = new LinkedHashMap<>();
-        for (Path path : paths)
-            groups.computeIfAbsent(path.length() == 1 ? path.margins() : path, _ -> new ArrayList<>())
-                    .add(path);
-        return List.copyOf(groups.values());
-    }
-
-    private static List<Link> read(TokenStream tokens) throws IOException {
+    private static WordGraph read(TokenStream tokens) throws IOException {
         var term = tokens.addAttribute(CharTermAttribute.class);
         var increment = tokens.addAttribute(PositionIncrementAttribute.class);
         var length = tokens.addAttribute(PositionLengthAttribute.class);
         var type = tokens.addAttribute(TypeAttribute.class);
-        Set<Link> links = new LinkedHashSet<>();
+        var graph = new WordGraph();
+        Set<String> wordsOfNode = new HashSet<>();
         tokens.reset();
         for (int node = -1; tokens.incrementToken(); ) {
+            if (increment.getPositionIncrement() > 0) wordsOfNode = new HashSet<>();
             node = Math.max(0, node + increment.getPositionIncrement());
-            boolean dropped = type.type().equals(WholeGraph.DROPPED);
-            links.add(new Link(node, node + length.getPositionLength(), dropped ? null : term.toString()));
+            Link link = graph.links
+                    .computeIfAbsent(node, _ -> new LinkedHashMap<>())
+                    .computeIfAbsent(node + length.getPositionLength(), Link::new);
+            boolean own = !WholeGraph.isSynonym(type);
+            link.own |= own;
+            if (WholeGraph.isDropped(type)) {
+                graph.drops = true;
+                continue;
+            }
+            link.keepsOwn |= own;
+            String word = term.toString();
+            if (link.forms.add(word) && !wordsOfNode.add(word)) graph.twoPathsStartAlike = true;
         }
         tokens.end();
-        return List.copyOf(links);
+        return graph;
     }
 
-    /** Such a gap cuts nothing, and would make the word optional. */
-    private static void removeGapsBesideWords(List<Link> leaving) {
-        Set<Integer> reached = new HashSet<>();
-        for (Link link : leaving) if (link.word() != null) reached.add(link.to());
-        leaving.removeIf(link -> link.word() == null && !reached.add(link.to()));
+    private void findStretches(Meter meter, Predicate<String> addedByIndexing) {
+        for (int start = 0, end; !links.isEmpty() && start <= links.lastKey(); start = end) {
+            end = start + 1;
+            for (int node = start; node < end; node++) {
+                for (int to :
+                        links.computeIfAbsent(node, WordGraph::emptyPosition).keySet()) end = Math.max(end, to);
+            }
+            addStretch(paths(start, end, meter), addedByIndexing);
+        }
     }
 
-    private static List<Path> paths(Map<Integer, List<Link>> leaving, int start, int end, Meter meter) {
-        List<Path> paths = new ArrayList<>();
+    private static Map<Integer, Link> emptyPosition(int node) {
+        return Map.of(node + 1, new Link(node + 1));
+    }
+
+    private List<List<Link>> paths(int start, int end, Meter meter) {
+        List<List<Link>> paths = new ArrayList<>();
         List<Link> walked = new ArrayList<>();
-        List<Iterator<Link>> untried = new ArrayList<>();
-        untried.add(Objects.requireNonNull(leaving.get(start)).iterator());
+        List<Iterator<Link>> untried = new ArrayList<>(List.of(leaving(start)));
         while (!untried.isEmpty()) {
             if (!untried.getLast().hasNext()) {
                 untried.removeLast();
@@ -190,77 +151,59 @@ final class WordGraph {
             }
             Link link = untried.getLast().next();
             walked.add(link);
-            if (link.to() < end) {
-                untried.add(Objects.requireNonNull(leaving.get(link.to())).iterator());
+            if (link.to < end) {
+                untried.add(leaving(link.to));
                 continue;
             }
-            if (end > start + 1 && paths.size() == IndexSearcher.getMaxClauseCount())
-                throw new IndexSearcher.TooManyClauses();
-            meter.addBytes(BYTES_FOR_A_LINK * (1L + walked.size()));
-            paths.add(Path.of(walked));
+            if (paths.size() == IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
+            meter.addBytes(BYTES_FOR_A_POSITION
+                    * (1L
+                            + walked.stream()
+                                    .mapToInt(step -> Math.max(1, step.forms.size()))
+                                    .sum()));
+            paths.add(List.copyOf(walked));
             walked.removeLast();
         }
         return paths;
     }
 
-    /** A synonym that has only stop words is left out, since it would match anything. */
-    private void addStretch(List<Path> paths) {
-        cut |= paths.size() > 1
-                && paths.stream().anyMatch(path -> !path.margins().equals(new Margins(0, 0)));
-        List<Path> worded = paths.stream()
-                .filter(path -> !path.words().isEmpty())
-                .distinct()
+    private Iterator<Link> leaving(int node) {
+        return Objects.requireNonNull(links.get(node)).values().iterator();
+    }
+
+    /**
+     * A synonym that has only stop words is left out, since it would match anything. If the text's own words are such, its documents
+     * have a gap there, unless indexing adds the synonyms too.
+     */
+    private void addStretch(List<List<Link>> paths, Predicate<String> addedByIndexing) {
+        List<Wording> all = paths.stream().map(WordGraph::wording).toList();
+        cut |= all.size() > 1
+                && all.stream()
+                        .anyMatch(path -> path.start() > 0
+                                || path.end() < path.positions().size());
+        List<Wording> kept =
+                all.stream().filter(path -> !path.isGap()).distinct().toList();
+        List<List<Link>> own = paths.stream()
+                .filter(path -> path.stream().allMatch(link -> link.own))
                 .toList();
-        stretches.add(worded.isEmpty() ? List.of(paths.getFirst()) : worded);
+        boolean ownIsGap = !own.isEmpty() && own.stream().flatMap(List::stream).noneMatch(link -> link.keepsOwn);
+        List<Wording> stretch = new ArrayList<>(kept);
+        if (kept.isEmpty()) {
+            stretch.add(own.isEmpty() ? all.getFirst() : wording(own.getFirst()));
+        } else if (ownIsGap && kept.stream().noneMatch(path -> hasOnly(path, addedByIndexing))) {
+            stretch.add(new Wording(
+                    own.getFirst().stream().map(_ -> List.<String>of()).toList()));
+            cut = true;
+        }
+        stretches.add(stretch);
     }
 
-    /** Numbers the inner nodes path by path, as Lucene's filters do, since it reads a gap from that order. */
-    private static TokenStream laidOut(List<List<Path>> stretches) {
-        List<Link> links = new ArrayList<>();
-        int node = 0;
-        for (List<Path> paths : stretches) {
-            Margins margins = paths.getFirst().margins();
-            int start = node + margins.before();
-            int end = start
-                    + 1
-                    + paths.stream().mapToInt(path -> path.length() - 1).sum();
-            int inner = start;
-            for (Path path : paths) {
-                for (Link word : path.words()) {
-                    links.add(new Link(
-                            word.from() == 0 ? start : inner + word.from(),
-                            word.to() == path.length() ? end : inner + word.to(),
-                            word.word()));
-                }
-                inner += path.length() - 1;
-            }
-            node = end + margins.after();
-        }
-        links.sort(Comparator.comparingInt(Link::from));
-        return new Tokens(links);
+    private static boolean hasOnly(Wording path, Predicate<String> words) {
+        return path.positions().stream()
+                .allMatch(forms -> forms.isEmpty() || forms.stream().anyMatch(words));
     }
 
-    private static final class Tokens extends TokenStream {
-        private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
-        private final PositionIncrementAttribute increment = addAttribute(PositionIncrementAttribute.class);
-        private final PositionLengthAttribute length = addAttribute(PositionLengthAttribute.class);
-        private final Iterator<Link> links;
-        private int node = -1;
-
-        Tokens(List<Link> links) {
-            this.links = links.iterator();
-        }
-
-        @Override
-        public boolean incrementToken() {
-            if (!links.hasNext()) return false;
-            Link link = links.next();
-            clearAttributes();
-            term.append(link.word());
-            increment.setPositionIncrement(link.from() - node);
-            length.setPositionLength(link.to() - link.from());
-            node = link.from();
-            return true;
-        }
+    private static Wording wording(List<Link> path) {
+        return new Wording(path.stream().map(link -> List.copyOf(link.forms)).toList());
     }
 }

@@ -11,6 +11,7 @@ import io.sluice.mapping.Schema;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,10 +50,15 @@ class LongRewritesTest {
                 Schema.of(settings, (ObjectNode) Json.parse(json("{'properties':{'text':{'type':'text'}}}"))),
                 List.of(Json.object().put("text", "ha ".repeat(5_000))));
         AtomicInteger checks = new AtomicInteger();
+        LongAdder claimed = new LongAdder();
         Automatons.counting(
-                bytes -> checks.addAndGet(bytes == 0 ? 1 : 0),
+                bytes -> {
+                    checks.addAndGet(bytes == 0 ? 1 : 0);
+                    claimed.add(bytes);
+                },
                 () -> posts.search(Json.parse(json("{'match_phrase':{'text':'" + "ha ".repeat(60) + "'}}"))));
         assertThat(checks).hasValueGreaterThan(200);
+        assertThat(claimed.sum()).isBetween(5_000L * Integer.BYTES, 1L << 20);
     }
 
     @Test

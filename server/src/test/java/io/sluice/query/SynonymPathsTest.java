@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -114,8 +115,9 @@ class SynonymPathsTest {
 
     @Test
     void thePathsOfAllStretchesCountAsMemory() throws IOException {
-        MemoryIndex index = index("['tv, widescreen television wallmounted']", "stop', 'prefixes", Stream.of("oak"));
-        String text = "the " + "tv ".repeat(1_000);
+        MemoryIndex index =
+                index("['tv => box, x x x x x x x x x', 'x, flat screen']", "same', 'stop", Stream.of("oak"));
+        String text = "the " + "tv ".repeat(150);
         assertThatThrownBy(() ->
                         index.compile(json("{'match': {'title': {'query': '" + text + "', 'analyzer': 'same'}}}")))
                 .hasMessageContaining("takes more than 64 MB");
@@ -128,6 +130,71 @@ class SynonymPathsTest {
         assertThat(index.search(
                         json("{'match_phrase': {'title': {'query': '" + text + "', 'analyzer': 'same', 'slop': 1}}}")))
                 .containsOnlyKeys("d0");
+    }
+
+    /** The expected hits are those of Lucene's phrases of all the readings, which are far more than a query may have. */
+    @ParameterizedTest
+    @CsvSource({"stop, 1", "stop, 3", "lowercase, 2", "lowercase, 2147483647"})
+    void aPhraseWithSlopGrowsWithTheSumOfItsSynonyms(String filter, int slop) throws IOException {
+        List<String> forms = List.of("ny", "the big apple", "new york", "new york city");
+        Random random = new Random(slop);
+        List<String> readings = List.of("");
+        for (int i = 0; i < 6; i++) {
+            readings = readings.stream()
+                    .flatMap(start -> forms.stream().map(form -> (start + " " + form).strip()))
+                    .toList();
+        }
+        List<String> all = readings;
+        MemoryIndex index = index(
+                "['" + String.join(", ", forms) + "']",
+                filter,
+                Stream.generate(() ->
+                                withoutAWord(random, pick(random, all) + pick(random, List.of("", " oak", " ny"))))
+                        .limit(60));
+        String query = "{'match_phrase': {'title': {'query': '%s', 'analyzer': '%s', 'slop': " + slop + "}}}";
+        Set<String> expected = new HashSet<>();
+        for (String reading : readings)
+            expected.addAll(
+                    index.search(json(query.formatted(reading, "default"))).keySet());
+        assertThat(expected).hasSizeBetween(10, 55);
+        assertThat(index.search(json(query.formatted("ny ny ny ny ny ny", "same")))
+                        .keySet())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void phrasesWithSlopThatAreTooManyTogetherAreMatchedAsChains() throws IOException {
+        MemoryIndex index = index(
+                "['ny, big apple, new york, new york city']",
+                "lowercase",
+                Stream.of("ny oak big apple ny ny", "ny new york ny ny", "ny ny ny"));
+        String phrase = "{'match_phrase': {'title': {'query': 'ny ny ny ny', 'analyzer': 'same', 'slop': 1}}}";
+        assertThat(index.search(json("{'bool': {'should': " + Collections.nCopies(5, phrase) + "}}"))
+                        .keySet())
+                .containsExactly("d1", "d0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            match_phrase        ; slop                 ; 0    ; d0 d1
+            match_phrase_prefix ; slop                 ; 0    ; d0 d1
+            match               ; operator             ; and  ; d0 d1 d2
+            match               ; minimum_should_match ; 100% ; d0 d1 d2
+            match_bool_prefix   ; operator             ; and  ; d0 d1 d2
+            """)
+    void aStopWordWithASynonymIsAGapOrThatSynonym(String type, String option, String value, String ids)
+            throws IOException {
+        MemoryIndex index = index(
+                "['it, information technology']",
+                "stop",
+                Stream.of(
+                        "senior it jobs",
+                        "senior information technology jobs",
+                        "jobs senior",
+                        "senior information technology"));
+        assertThat(index.search(json("{'%s': {'title': {'query': 'senior it jobs', 'analyzer': 'same', '%s': '%s'}}}"
+                        .formatted(type, option, value))))
+                .containsOnlyKeys(ids.split(" ", -1));
     }
 
     private static boolean isAmbiguous(String text, List<String> first, List<String> second, String frame) {
@@ -148,8 +215,7 @@ class SynonymPathsTest {
     private static MemoryIndex index(String rules, String dropping, Stream<String> titles) throws IOException {
         Schema schema =
                 Schema.of(json("""
-                {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': %s}, 'short': {'type': 'length', 'min': 4},
-                   'prefixes': {'type': 'edge_ngram', 'min_gram': 1, 'max_gram': 10}},
+                {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': %s}, 'short': {'type': 'length', 'min': 4}},
                  'analyzer': {'default': {'tokenizer': 'standard', 'filter': ['%s']},
                    'same': {'tokenizer': 'standard', 'filter': ['same', '%<s']}}}}""".formatted(rules, dropping)), json("{'properties': {'title': {'type': 'text'}}}"));
         return new MemoryIndex(

@@ -35,7 +35,10 @@ class SynonymsAfterFiltersTest {
             "email address book",
             "e contact book",
             "mens polo-neck",
-            "the café table");
+            "the café table",
+            "old tv cabinet",
+            "old sideboard",
+            "song");
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
@@ -51,6 +54,8 @@ class SynonymsAfterFiltersTest {
             split flatten_graph ; split same      ; e-mail address book          ; email address book, e contact book
             split flatten_graph ; split same      ; e-mail address               ; email address book, e contact book
             split same          ; split same      ; mens polo-neck               ; mens polo-neck
+            lowercase           ; same more       ; old tv cabinet               ; old tv cabinet, old sideboard
+            lowercase           ; same more       ; old sideboard                ; old tv cabinet, old sideboard
             fold stop same      ; fold stop same  ; the café table               ; the café table
             """)
     void aTextFindsItselfAndItsSynonyms(String indexing, String searching, String text, String expected)
@@ -98,6 +103,13 @@ class SynonymsAfterFiltersTest {
                 .contains("red sale");
     }
 
+    @Test
+    void anEntryIsFollowedOnceThoughManyFormsSpellIt() throws IOException {
+        MemoryIndex index = index("stop", "stop fold asciifolding same");
+        assertThat(found(index, "{'match': {'title': 'stand for " + "lä ".repeat(24) + "'}}"))
+                .contains("song");
+    }
+
     private static List<String> found(MemoryIndex index, String query) throws IOException {
         return index.search(json(query)).keySet().stream()
                 .map(id -> TITLES.get(Integer.parseInt(id.substring(1))))
@@ -107,12 +119,14 @@ class SynonymsAfterFiltersTest {
     private static MemoryIndex index(String indexing, String searching) {
         Schema schema = Schema.of(
                 json("""
-                {'analysis': {'filter': {'split': {'type': 'word_delimiter_graph', 'catenate_words': true},
+                {'corrected': true, 'analysis': {'filter': {'split': {'type': 'word_delimiter_graph', 'catenate_words': true},
                    'fold': {'type': 'asciifolding', 'preserve_original': true},
                    'pairs': {'type': 'shingle', 'output_unigrams': false},
+                   'more': {'type': 'synonym_graph', 'synonyms': ['sideboard, tv cabinet']},
                    'same': {'type': 'synonym_graph', 'synonyms': ['tv, television set', 'sofa, couch', 't shirt, tee',
                      'usa, united states america', 'wifi router, gateway', 'mobile => phone',
-                     'mail address => contact', 'mens polo neck => jumper', 'cafe table => bistro']}},
+                     'mail address => contact', 'mens polo neck => jumper', 'cafe table => bistro',
+                     'la la la la la la la la la la la la la la la la la la la la la la la la => song']}},
                  'analyzer': {'default': {'tokenizer': 'whitespace', 'filter': %s},
                    'default_search': {'tokenizer': 'whitespace', 'filter': %s}}}}""".formatted(steps(indexing), steps(searching))),
                 json("{'properties': {'title': {'type': 'text'}}}"));

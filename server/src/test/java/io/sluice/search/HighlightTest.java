@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
+import io.sluice.query.QueryCompiler;
 import io.sluice.search.highlight.Highlighter;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.Options;
@@ -19,6 +20,7 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -166,14 +168,36 @@ class HighlightTest {
                 .containsExactly(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ny tv             | 0 | tv in new york tv, ny | tv in <em>new</em> <em>york</em> <em>tv</em>, ny
+            ny ny ny ny ny ny | 2 | ny a ny ny ny ny ny   | <em>ny</em> a <em>ny</em> <em>ny</em> <em>ny</em> <em>ny</em> <em>ny</em>
+            """)
+    void aPhraseOverSynonymsMarksTheWordsThatMatched(String phrase, int slop, String text, String expected)
+            throws IOException {
+        String settings = """
+                {'analysis':{'filter':{'same':{'type':'synonym_graph','synonyms':['ny, new york, big apple, nyc']}},
+                  'analyzer':{'default':{'tokenizer':'standard'},'default_search':{'tokenizer':'standard','filter':['same']}}}}""";
+        Schema schema =
+                Schema.of((ObjectNode) json(settings), (ObjectNode) json("{'properties':{'t':{'type':'text'}}}"));
+        JsonNode query = json("{'match_phrase':{'t':{'query':'" + phrase + "','slop':" + slop + "}}}");
+        assertThat(marks(schema, "t", QueryCompiler.compile(schema, query, 0).query(), "{'t':'" + text + "'}"))
+                .containsExactly(expected);
+    }
+
     private static List<String> marks(String settings, String mappings, String field, String word, String source)
             throws IOException {
+        Schema schema = Schema.of((ObjectNode) json(settings), (ObjectNode) json(mappings));
+        return marks(schema, field, new TermQuery(new Term(field, word)), source);
+    }
+
+    private static List<String> marks(Schema schema, String field, Query query, String source) throws IOException {
         var highlighter = new Highlighter(
                 SearchRequest.parse(Options.of("search", json("{'highlight':{'fields':{'" + field + "':{}}}}")))
                         .contents()
                         .highlights(),
-                Schema.of((ObjectNode) json(settings), (ObjectNode) json(mappings)),
-                _ -> new TermQuery(new Term(field, word)));
+                schema,
+                _ -> query);
         return highlighter
                 .highlight(Json.toBytes(json(source)), () -> {}, _ -> {})
                 .path(field)

@@ -1,6 +1,7 @@
 package io.sluice.mapping.analysis;
 
 import java.io.Reader;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -47,16 +48,23 @@ record Chain(
     }
 
     Chain then(Filter filter) {
-        boolean isSynonymGraph =
-                filter.kind() == Kind.SYNONYMS && filter.traits().contains(Trait.BRANCHES);
-        boolean cuts = (traits.contains(Trait.BRANCHES) && filter.traits().contains(Trait.DROPS))
-                || (isSynonymGraph && (traits.contains(Trait.BRANCHES) || traits.contains(Trait.DROPS)));
-        Set<Trait> added = (cuts ? filter.with(Trait.CUTS_BRANCHES) : filter).traits();
+        Set<Trait> next = filter.traits();
+        boolean branched = traits.contains(Trait.BRANCHES) || traits.contains(Trait.ADDS_SYNONYMS);
+        boolean isSynonymGraph = filter.kind() == Kind.SYNONYMS && next.contains(Trait.BRANCHES);
+        Set<Trait> all = new HashSet<>(traits);
+        all.addAll(next);
+        if ((branched && next.contains(Trait.DROPS))
+                || (isSynonymGraph && (traits.contains(Trait.BRANCHES) || traits.contains(Trait.DROPS))))
+            all.add(Trait.CUTS_BRANCHES);
+        boolean renumbers =
+                Stream.of(Trait.SHIFTS_NODES, Trait.KEEPS_GRAPH, Trait.BRANCHES).anyMatch(next::contains);
+        if (!isSynonymGraph && (filter.kind() == Kind.SYNONYMS || (branched && renumbers)))
+            all.add(Trait.TANGLES_PATHS);
         return new Chain(
                 charFilters,
                 tokenizer,
                 Stream.concat(filters.stream(), Stream.of(filter)).toList(),
-                Stream.concat(traits.stream(), added.stream()).collect(Collectors.toSet()));
+                all);
     }
 
     /**
@@ -75,6 +83,16 @@ record Chain(
                         .map(filter -> corrected && filter.kind() == Kind.NORMALIZING
                                 ? new Filter(filter.kind(), filter.normalize(), filter.normalize(), filter.traits())
                                 : filter)
+                        .toList(),
+                traits);
+    }
+
+    Chain withoutSynonyms() {
+        return new Chain(
+                charFilters,
+                tokenizer,
+                filters.stream()
+                        .filter(filter -> filter.kind() != Kind.SYNONYMS)
                         .toList(),
                 traits);
     }

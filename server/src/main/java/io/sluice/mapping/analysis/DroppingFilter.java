@@ -20,7 +20,7 @@ final class DroppingFilter extends FilteringTokenFilter {
     @Override
     protected boolean accept() {
         if (!unwanted.test(term)) return true;
-        type.setType(WholeGraph.DROPPED);
+        WholeGraph.markDropped(type);
         return WholeGraph.isWanted();
     }
 }

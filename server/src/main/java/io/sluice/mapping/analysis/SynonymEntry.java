@@ -16,18 +16,18 @@ final class SynonymEntry {
     private final SynonymMap rules;
     private final FST.Arc<BytesRef> arc;
     private final BytesRef output;
-    private final boolean empty;
+    private final String words;
 
     /** With no words yet. */
     SynonymEntry(SynonymMap rules) {
-        this(rules, rules.fst.getFirstArc(new FST.Arc<>()), rules.fst.outputs.getNoOutput(), true);
+        this(rules, rules.fst.getFirstArc(new FST.Arc<>()), rules.fst.outputs.getNoOutput(), "");
     }
 
-    private SynonymEntry(SynonymMap rules, FST.Arc<BytesRef> arc, BytesRef output, boolean empty) {
+    private SynonymEntry(SynonymMap rules, FST.Arc<BytesRef> arc, BytesRef output, String words) {
         this.rules = rules;
         this.arc = arc;
         this.output = output;
-        this.empty = empty;
+        this.words = words;
     }
 
     /** Null if no entry goes on so. */
@@ -36,11 +36,16 @@ final class SynonymEntry {
         FST.Arc<BytesRef> next = new FST.Arc<BytesRef>().copyFrom(arc);
         FST.BytesReader reader = rules.fst.getBytesReader();
         BytesRef sum = output;
-        for (int letter : (empty ? word : SEPARATOR + word).codePoints().toArray()) {
+        String added = words.isEmpty() ? word : SEPARATOR + word;
+        for (int letter : added.codePoints().toArray()) {
             if (rules.fst.findTargetArc(letter, next, next, reader) == null) return null;
             sum = rules.fst.outputs.add(sum, next.output());
         }
-        return new SynonymEntry(rules, next, sum, false);
+        return new SynonymEntry(rules, next, sum, words + added);
+    }
+
+    String words() {
+        return words;
     }
 
     boolean isWhole() {
@@ -57,8 +62,8 @@ final class SynonymEntry {
         ByteArrayDataInput encoded = encoded();
         List<List<String>> synonyms = new ArrayList<>();
         for (int left = encoded.readVInt() >>> 1; left > 0; left--) {
-            String words = rules.words.get(encoded.readVInt(), new BytesRef()).utf8ToString();
-            synonyms.add(List.of(words.split(SEPARATOR, -1)));
+            String synonym = rules.words.get(encoded.readVInt(), new BytesRef()).utf8ToString();
+            synonyms.add(List.of(synonym.split(SEPARATOR, -1)));
         }
         return synonyms;
     }

@@ -89,6 +89,9 @@ final class SynonymPaths {
         SynonymEntry start = root.then(Objects.requireNonNull(first.word()));
         if (start == null) return null;
         Walk longest = null;
+        // Several forms or gaps can spell the same words, in as many ways as their product.
+        record Spelled(int upTo, String words, boolean endsInGap) {}
+        Set<Spelled> tried = new HashSet<>();
         Deque<Walk> open = new ArrayDeque<>(List.of(new Walk(null, first, start)));
         while (!open.isEmpty()) {
             Walk walk = open.pop();
@@ -102,7 +105,8 @@ final class SynonymPaths {
                 if (next.word() == null && !isGap) continue;
                 SynonymEntry entry =
                         next.word() == null ? walk.entry() : walk.entry().then(next.word());
-                if (entry != null) open.push(new Walk(walk, next, entry));
+                if (entry != null && tried.add(new Spelled(next.to(), entry.words(), next.word() == null)))
+                    open.push(new Walk(walk, next, entry));
             }
         }
         return longest;
@@ -112,9 +116,11 @@ final class SynonymPaths {
     private void add(Walk match, boolean inARow) {
         List<Token> tokens = match.tokens();
         List<List<String>> synonyms = new ArrayList<>(match.entry().synonyms());
-        if (match.entry().keepsItself()) {
-            List<String> entry =
-                    tokens.stream().map(Token::word).filter(Objects::nonNull).toList();
+        List<String> entry =
+                tokens.stream().map(Token::word).filter(Objects::nonNull).toList();
+        // A rule may give an entry as its own synonym, and a query must know which words the text had.
+        boolean isOwnSynonym = synonyms.remove(entry);
+        if (isOwnSynonym || match.entry().keepsItself()) {
             if (entry.size() < tokens.size()) synonyms.add(entry);
         } else if (inARow) {
             // The later words go with the first and its other forms, unless another path leads to them.

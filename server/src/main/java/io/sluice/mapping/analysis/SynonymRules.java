@@ -27,22 +27,27 @@ final class SynonymRules extends SolrSynonymParser {
     private static final ReentrantLock READING_MANY = new ReentrantLock();
 
     private final boolean lenient;
+    /** Null unless an earlier {@code synonym_graph} is among the steps. */
+    private final @Nullable Analyzer withoutSynonyms;
     /** Null for a definition that is stored already, and must compile. */
     private final @Nullable Meter meter = Meter.isRunning() ? Meter.current() : null;
 
     private long pairs;
 
-    private SynonymRules(boolean expand, boolean lenient, Analyzer analyzer) {
+    private SynonymRules(boolean expand, boolean lenient, Analyzer analyzer, @Nullable Analyzer withoutSynonyms) {
         super(true, expand, analyzer);
+        this.withoutSynonyms = withoutSynonyms;
         this.lenient = lenient;
     }
 
     /** @param corrected false to read them as releases before 0.3.0 did: through every step as it is, and each rule whole or not at all */
     static SynonymMap read(JsonOptions options, Chain before, boolean corrected) {
         boolean lenient = options.flag("lenient", false);
-        Analyzer steps = before.forSynonymRules(corrected).toAnalyzer();
-        try (Analyzer analyzer = Meter.isRunning() ? steps : Analyzers.unmetered(steps)) {
-            var rules = new SynonymRules(options.flag("expand", true), lenient && corrected, analyzer);
+        Chain steps = before.forSynonymRules(corrected);
+        Chain others = steps.withoutSynonyms();
+        try (Analyzer analyzer = analyzerOf(steps);
+                Analyzer withoutSynonyms = others.equals(steps) ? null : analyzerOf(others)) {
+            var rules = new SynonymRules(options.flag("expand", true), lenient && corrected, analyzer, withoutSynonyms);
             for (String rule : options.texts("synonyms")) {
                 try {
                     rules.parse(new StringReader(rule));
@@ -58,6 +63,10 @@ final class SynonymRules extends SolrSynonymParser {
         }
     }
 
+    private static Analyzer analyzerOf(Chain steps) {
+        return Meter.isRunning() ? steps.toAnalyzer() : Analyzers.unmetered(steps.toAnalyzer());
+    }
+
     @Override
     public SynonymMap build() throws IOException {
         SynonymMap map = super.build();
@@ -69,10 +78,20 @@ final class SynonymRules extends SolrSynonymParser {
     @Override
     public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
         try {
-            return super.analyze(text, reuse);
+            return analyzeAsOneRow(text, reuse);
         } catch (IllegalArgumentException e) {
             if (lenient) return UNUSABLE;
             throw e;
+        }
+    }
+
+    /** An entry to which an earlier list adds synonyms is read without them. A text that has it has that path too. */
+    private CharsRef analyzeAsOneRow(String text, CharsRefBuilder reuse) throws IOException {
+        try {
+            return super.analyze(text, reuse);
+        } catch (IllegalArgumentException e) {
+            if (withoutSynonyms == null) throw e;
+            return new SolrSynonymParser(true, true, withoutSynonyms).analyze(text, reuse);
         }
     }
 

@@ -62,7 +62,7 @@ final class SynonymsFilter extends TokenFilter {
         for (int from = -1; source.incrementToken(); ) {
             from = Math.max(0, from + increment.getPositionIncrement());
             meter.addBytes(Meter.bytesOfKeptToken(term.length()));
-            String word = type.type().equals(WholeGraph.DROPPED) ? null : term.toString();
+            String word = WholeGraph.isDropped(type) ? null : term.toString();
             tokens.add(new SynonymPaths.Token(from, from + length.getPositionLength(), word, captureState()));
         }
         return tokens;

@@ -99,18 +99,8 @@ final class TokenFilters {
                 int length = options.integer("length", 10, 1, Integer.MAX_VALUE);
                 yield normalizing(in -> new TruncateTokenFilter(in, length));
             }
-            case "edge_ngram" -> {
-                Grams grams = Grams.ofEdges(options);
-                boolean original = options.flag("preserve_original", false);
-                yield other(in -> new EdgeNGramTokenFilter(in, grams.min(), grams.max(), original))
-                        .with(Trait.MULTIPLIES);
-            }
-            case "ngram" -> {
-                Grams grams = Grams.of(options, maxNgramDiff);
-                boolean original = options.flag("preserve_original", false);
-                yield other(in -> new NGramTokenFilter(in, grams.min(), grams.max(), original))
-                        .with(Trait.MULTIPLIES);
-            }
+            case "edge_ngram" -> grams(Grams.ofEdges(options), options, EdgeNGramTokenFilter::new);
+            case "ngram" -> grams(Grams.of(options, maxNgramDiff), options, NGramTokenFilter::new);
             case "shingle" ->
                 shingle(options, maxShingleDiff).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES);
             case "unique" ->
@@ -135,6 +125,19 @@ final class TokenFilters {
     /** Whether what {@link #create} makes of it depends on the steps before it. */
     static boolean readsThroughChain(JsonNode definition) {
         return definition.path("type").asText().startsWith("synonym");
+    }
+
+    private interface GramFilter {
+        TokenStream wrap(TokenStream input, int min, int max, boolean keepOriginal);
+    }
+
+    private static Filter grams(Grams sizes, JsonOptions options, GramFilter cutter) {
+        boolean original = options.flag("preserve_original", false);
+        boolean drops = sizes.min() > 1 && !original;
+        Filter filter = other(in -> cutter.wrap(
+                        drops ? new ShortWordsFilter(in, sizes.min()) : in, sizes.min(), sizes.max(), original))
+                .with(Trait.MULTIPLIES);
+        return drops ? filter.with(Trait.DROPS) : filter;
     }
 
     private static Filter shingle(JsonOptions options, int maxDifference) {
@@ -212,7 +215,7 @@ final class TokenFilters {
         SynonymMap map = SynonymRules.read(options, before, corrected);
         if (map.fst == null) return other(UnaryOperator.identity());
         UnaryOperator<TokenStream> wrap = in -> graph ? new SynonymsFilter(in, map) : new SynonymFilter(in, map, false);
-        return new Filter(Kind.SYNONYMS, wrap, UnaryOperator.identity());
+        return new Filter(Kind.SYNONYMS, wrap, UnaryOperator.identity()).with(Trait.ADDS_SYNONYMS);
     }
 
     private static Filter duplicates() {

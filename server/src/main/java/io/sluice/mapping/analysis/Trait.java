@@ -18,12 +18,16 @@ public enum Trait {
     KEEPS_GRAPH,
     /** It can make paths of different lengths through a text. */
     BRANCHES,
-    /** It has a {@link DroppingFilter} or a {@link DuplicatesFilter}. */
+    /** It has {@code synonym} or {@code synonym_graph}. */
+    ADDS_SYNONYMS,
+    /** It has a {@link DroppingFilter}, a {@link ShortWordsFilter} or a {@link DuplicatesFilter}. */
     DROPS,
-    /** It {@link #DROPS} words after it {@link #BRANCHES}, or has {@code synonym_graph} after either; see {@link WholeGraph}. */
+    /** It {@link #DROPS} words after it {@link #BRANCHES} or {@link #ADDS_SYNONYMS}, or has {@code synonym_graph} after dropping or branching; see {@link WholeGraph}. */
     CUTS_BRANCHES,
     /** It renumbers the positions of a token graph, which leaves no paths to mend. */
     SHIFTS_NODES,
+    /** Its positions are not those of the paths through a text, even in a {@link WholeGraph}. */
+    TANGLES_PATHS,
     /** It may move the rest of a token for each character that it changes. */
     SHIFTS,
     /** It remembers every token that it lets through. */

@@ -1,9 +1,12 @@
 package io.sluice.mapping.analysis;
 
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+
 /** A query's way to analyze a text so that no filter cuts a path of its token graph. What is indexed never depends on it. */
 public final class WholeGraph {
-    /** The type of a token that would have been dropped. */
-    public static final String DROPPED = "<DROPPED>";
+    private static final String DROPPED = "<DROPPED>";
+    private static final String DROPPED_SYNONYM = "<DROPPED SYNONYM>";
 
     private static final ScopedValue<WholeGraph> WANTED = ScopedValue.newInstance();
 
@@ -16,6 +19,21 @@ public final class WholeGraph {
     /** Whether a filter has told that it would have spoiled the graph, in a way that the tokens do not show. */
     public boolean wasMended() {
         return mended;
+    }
+
+    /** Whether the token would have been dropped. */
+    public static boolean isDropped(TypeAttribute token) {
+        return token.type().equals(DROPPED) || token.type().equals(DROPPED_SYNONYM);
+    }
+
+    /** Whether a rule has added the token, so that it is no form of the text's own words. */
+    public static boolean isSynonym(TypeAttribute token) {
+        return token.type().equals(SynonymGraphFilter.TYPE_SYNONYM)
+                || token.type().equals(DROPPED_SYNONYM);
+    }
+
+    static void markDropped(TypeAttribute token) {
+        token.setType(isSynonym(token) ? DROPPED_SYNONYM : DROPPED);
     }
 
     static void onMended() {

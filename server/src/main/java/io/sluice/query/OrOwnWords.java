@@ -1,0 +1,63 @@
+package io.sluice.query;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A text's words with their synonyms, or else the words that a document of that text has. The two have different clauses, so
+ * {@link MinimumShouldMatch} counts those of each by themselves.
+ */
+final class OrOwnWords extends Query {
+    final Query usual;
+    private final Query own;
+    private final float ownBoost;
+
+    OrOwnWords(Query usual, Query own, float ownBoost) {
+        this.usual = usual;
+        this.own = own;
+        this.ownBoost = ownBoost;
+    }
+
+    Query withEach(UnaryOperator<Query> change) {
+        return new OrOwnWords(change.apply(usual), change.apply(own), ownBoost);
+    }
+
+    private Query plain() {
+        boolean anyWordWillDo = usual instanceof BooleanQuery words
+                && words.getMinimumNumberShouldMatch() <= 1
+                && words.clauses().stream().noneMatch(BooleanClause::isRequired);
+        return anyWordWillDo ? usual : Queries.best(List.of(usual, Queries.boost(own, ownBoost)), 0);
+    }
+
+    @Override
+    public Query rewrite(IndexSearcher searcher) {
+        return plain();
+    }
+
+    @Override
+    public void visit(QueryVisitor visitor) {
+        plain().visit(visitor);
+    }
+
+    @Override
+    public String toString(String field) {
+        return plain().toString(field);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof OrOwnWords words && plain().equals(words.plain());
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(classHash(), plain());
+    }
+}

@@ -1,0 +1,207 @@
+package io.sluice.query;
+
+import static io.sluice.compare.Dice.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.mapping.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What must hold for any rules and texts, under each chain of filters. */
+class RandomSynonymsTest {
+    private static final int SEEDS = Integer.getInteger("synonyms.seeds", 40);
+
+    /** No two rules share a word, so a text has one way to be split into entries. Each list ends with its stop word. */
+    private static final List<List<String>> VOCABULARIES = List.of(
+            List.of("new", "york", "city", "y"), List.of("flat", "wide", "screen", "f"), List.of("tee", "shirt", "t"));
+
+    private static final List<String> OTHER_WORDS = List.of("oak", "red", "maps", "a", "lamp-post");
+
+    private static final String PHRASE = "{'match_phrase': {'title': {'query': '%s', 'analyzer': '%s'}}}";
+    private static final String PREFIX = "{'match_phrase_prefix': {'title': {'query': '%s', 'analyzer': '%s'}}}";
+    private static final String SLOPPY = "{'match_phrase': {'title': {'query': '%s', 'analyzer': '%s', 'slop': 2}}}";
+    private static final String ALL_WORDS = """
+            {'match': {'title': {'query': '%s', 'analyzer': '%s', 'operator': 'and',
+              'auto_generate_synonyms_phrase_query': false}}}""";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"lowercase", "stop", "long", "edges", "stop edges", "stop keyword_repeat kstem remove_duplicates"
+            })
+    void aTextFindsWhatItsReadingsFind(String filters) throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var draw = new Draw(seed);
+            List<Part> parts = draw.parts(1 + draw.random.nextInt(4));
+            List<String> readings = readings(parts, !filters.equals("lowercase"));
+            MemoryIndex index = draw.index(
+                    filters,
+                    "same " + filters,
+                    readings.stream().flatMap(text -> Stream.of(text, draw.garbled(text), draw.garbled(text))));
+            for (String query : List.of(PHRASE, PREFIX, SLOPPY, ALL_WORDS)) {
+                // Lucene lets no two forms of repeated words share a position, unless it is given each form by itself.
+                boolean exact = !query.equals(SLOPPY) || !filters.matches(".*(edges|kstem).*");
+                Set<String> expected = new HashSet<>();
+                for (String reading : readings)
+                    expected.addAll(index.search(json(query.formatted(reading, "default")))
+                            .keySet());
+                String asked = query.formatted(text(parts), "default_search");
+                var found = assertThat(index.search(json(asked)).keySet()).as("%s with %s", asked, draw.rules);
+                if (exact) found.isEqualTo(expected);
+                else if (!expected.isEmpty()) found.containsAll(expected);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            stop                    ; same stop
+            edges                   ; same edges
+            stop                    ; stop same
+            split                   ; split same stop
+            split                   ; same split
+            stop                    ; plain stop
+            lowercase               ; same flatten_graph
+            unique                  ; same unique
+            shingle                 ; same shingle
+            same                    ; same
+            same stop               ; same stop
+            stop same               ; stop same
+            same flatten_graph      ; same
+            same stop flatten_graph ; same stop
+            same flatten_graph      ; same flatten_graph
+            same flatten_graph      ; lowercase
+            same edges              ; same edges
+            split same              ; split same
+            same unique             ; same unique
+            same shingle            ; same shingle
+            plain                   ; plain
+            """)
+    void aTextFindsItself(String indexing, String searching) throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var draw = new Draw(seed);
+            String text = "shop " + text(draw.parts(1 + draw.random.nextInt(searching.contains("shingle") ? 3 : 8)));
+            MemoryIndex index = draw.index(indexing, searching, Stream.of(text, "shop"));
+            for (String query : List.of(
+                    "{'match_phrase': {'title': '%s'}}",
+                    "{'match_phrase': {'title': {'query': '%s', 'slop': 1}}}",
+                    "{'match_phrase_prefix': {'title': '%s'}}",
+                    "{'match': {'title': {'query': '%s', 'operator': 'and'}}}",
+                    "{'match': {'title': {'query': '%s', 'minimum_should_match': '100%%'}}}")) {
+                String asked = query.formatted(text);
+                assertThat(index.search(json(asked)))
+                        .as("%s with %s, indexed by [%s] and read by [%s]", asked, draw.rules, indexing, searching)
+                        .containsKey("d0");
+            }
+        }
+    }
+
+    /** @param forms its own words and their synonyms */
+    private record Part(String own, List<String> forms) {}
+
+    private static String text(List<Part> parts) {
+        return parts.stream().map(Part::own).collect(Collectors.joining(" "));
+    }
+
+    /** A synonym that has only stop words is no reading, unless the text has those very words. */
+    private static List<String> readings(List<Part> parts, boolean drops) {
+        List<String> readings = List.of("");
+        for (Part part : parts) {
+            readings = readings.stream()
+                    .flatMap(start -> part.forms().stream()
+                            .filter(form -> !drops || form.equals(part.own()) || form.matches(".*\\w\\w.*"))
+                            .map(form -> (start + " " + form).strip()))
+                    .toList();
+        }
+        return readings;
+    }
+
+    private static final class Draw {
+        final Random random;
+        final List<List<String>> rules;
+
+        Draw(int seed) {
+            random = new Random((31L * seed) << 20);
+            rules = VOCABULARIES.stream().map(this::rule).toList();
+        }
+
+        private List<String> rule(List<String> words) {
+            return Stream.generate(() -> Stream.generate(() -> pick(words))
+                            .limit(1 + random.nextInt(3))
+                            .collect(Collectors.joining(" ")))
+                    .distinct()
+                    .limit(2 + random.nextInt(3))
+                    .toList();
+        }
+
+        List<Part> parts(int synonyms) {
+            List<Part> parts = new ArrayList<>();
+            for (int i = 0, last = -1; i < synonyms; i++) {
+                int rule = random.nextInt(rules.size());
+                if (rule == last || random.nextInt(3) == 0) parts.add(otherWord());
+                parts.add(new Part(pick(rules.get(rule)), rules.get(rule)));
+                last = rule;
+            }
+            if (random.nextBoolean()) parts.add(otherWord());
+            return parts;
+        }
+
+        private Part otherWord() {
+            String word = pick(OTHER_WORDS);
+            return new Part(word, List.of(word));
+        }
+
+        String garbled(String text) {
+            List<String> words = new ArrayList<>(List.of(text.split(" ", -1)));
+            for (int changes = 1 + random.nextInt(2); changes > 0 && !words.isEmpty(); changes--) {
+                int at = random.nextInt(words.size());
+                switch (random.nextInt(4)) {
+                    case 0 -> words.remove(at);
+                    case 1 -> words.add(at, pick(OTHER_WORDS));
+                    case 2 -> words.set(at, words.get(at) + "er");
+                    default -> Collections.swap(words, at, random.nextInt(words.size()));
+                }
+            }
+            return String.join(" ", words);
+        }
+
+        MemoryIndex index(String indexing, String searching, Stream<String> titles) {
+            String synonyms = quoted(rules.stream().map(rule -> String.join(", ", rule)));
+            Schema schema = Schema.of(
+                    json("""
+                    {'analysis': {'filter': {
+                       'same': {'type': 'synonym_graph', 'lenient': true, 'synonyms': %s},
+                       'plain': {'type': 'synonym', 'synonyms': %<s},
+                       'stop': {'type': 'stop', 'stopwords': ['a', 'y', 'f', 't']},
+                       'long': {'type': 'length', 'min': 2},
+                       'edges': {'type': 'edge_ngram', 'min_gram': 2, 'max_gram': 4},
+                       'split': {'type': 'word_delimiter_graph', 'catenate_words': true}},
+                     'analyzer': {'default': {'tokenizer': 'whitespace', 'filter': %s},
+                       'default_search': {'tokenizer': 'whitespace', 'filter': %s}}}}""".formatted(
+                                    synonyms,
+                                    quoted(Stream.of(indexing.split(" ", -1))),
+                                    quoted(Stream.of(searching.split(" ", -1))))),
+                    json("{'properties': {'title': {'type': 'text'}}}"));
+            return new MemoryIndex(
+                    schema,
+                    titles.map(title -> json("{'title': '" + title + "'}")).toList());
+        }
+
+        private static String quoted(Stream<String> texts) {
+            return texts.collect(Collectors.joining("', '", "['", "']"));
+        }
+
+        private <T> T pick(List<T> choices) {
+            return choices.get(random.nextInt(choices.size()));
+        }
+    }
+}
