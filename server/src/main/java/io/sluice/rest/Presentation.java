@@ -32,12 +32,15 @@ record Presentation(boolean pretty, boolean errorTrace, FilterPath filterPath) {
     RestResponse render(Route route, RestResponse response, MemoryClaim memory) {
         // Any other answer may be a document, whose own fields can have the names of an error's.
         boolean itemTraces = errorTrace && route.failsByItem();
+        boolean failed = response.status() >= 400;
         boolean json = response.contentType().equals(RestResponse.JSON) && response.body().length > 0;
-        if (!json || (!pretty && !itemTraces && filterPath.isEmpty())) return response;
+        if (!json || (!pretty && !itemTraces && !(failed && errorTrace) && filterPath.isEmpty())) return response;
         long bytes = memoryFor(JsonSize.of(response.body()));
         if (!route.changes()) memory.add(bytes);
         else if (!memory.tryAdd(bytes)) return response;
         JsonNode tree = ExactTree.of(response.body());
+        if (failed && tree.has("error"))
+            return renderError(response.status(), tree).withLastCheck(response.lastCheck());
         if (itemTraces) addItemTraces(tree);
         try {
             tree = filterPath.apply(tree, response.body().length);
@@ -55,11 +58,14 @@ record Presentation(boolean pretty, boolean errorTrace, FilterPath filterPath) {
         return answer.treeBytes() + 4 * (answer.textBytes() + indentation);
     }
 
-    /** An error is never filtered: a client that asked only for hits must still learn why there are none. */
     RestResponse render(SluiceException failure) {
-        ObjectNode body = Errors.body(failure);
+        return renderError(failure.status(), Errors.body(failure));
+    }
+
+    /** An error is never filtered: a client that asked only for hits must still learn why there are none. */
+    private RestResponse renderError(int status, JsonNode body) {
         if (errorTrace) addTrace(body.path("error"));
-        return write(failure.status(), body);
+        return write(status, body);
     }
 
     /** The items of {@code _mget}, {@code _msearch} and {@code _bulk} fail one by one. */

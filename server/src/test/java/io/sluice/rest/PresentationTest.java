@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.security.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class PresentationTest {
@@ -18,6 +22,19 @@ class PresentationTest {
         RestResponse answer =
                 new Presentation(true, false, new FilterPath(List.of())).render(SluiceException.illegalArgument(text));
         assertThat(Json.parse(answer.body()).at("/error/reason").asText()).isEqualTo(text);
+    }
+
+    @Test
+    void anErrorThatAnEndpointReturnsIsNotFilteredButADocumentThatLooksLikeOneIs() {
+        Route route = Route.named("get", Role.READ).on("GET", "/").to(_ -> new CompletableFuture<>());
+        Presentation onlyIds = new Presentation(false, true, new FilterPath(List.of("_id")));
+        JsonNode error = Errors.body(SluiceException.illegalArgument("bad price"));
+        IntFunction<JsonNode> shownWith =
+                status -> Json.parse(onlyIds.render(route, RestResponse.json(status, error), MemoryClaim.uncounted())
+                        .body());
+        assertThat(shownWith.apply(400).at("/error/reason").asText()).isEqualTo("bad price");
+        assertThat(shownWith.apply(400).at("/error/stack_trace").asText()).contains("bad price");
+        assertThat(shownWith.apply(200)).isEmpty();
     }
 
     @Test

@@ -57,11 +57,11 @@ class SearchMemoryTest {
     }
 
     @Test
-    void oneUnderOtherTermsIsClaimedForEveryShard() throws IOException {
+    void oneUnderOtherTermsIsKeptAndClaimedForOnlySomeShards() throws IOException {
         String terms = IntStream.range(0, 100_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
         String inner = "{'b':{'terms':{'field':'tags','include':[" + terms + "]}}}";
         assertThat(claimedBy("{'size':0,'aggs':{'a':{'terms':{'field':'brand'},'aggs':" + inner + "}}}"))
-                .isGreaterThan(100_000 * 80L * SHARDS);
+                .isBetween(2 * 100_000 * 160L, 100_000 * 80L * SHARDS);
     }
 
     @Test

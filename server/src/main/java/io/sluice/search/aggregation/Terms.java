@@ -81,15 +81,16 @@ final class Terms implements Aggregation {
             throw SluiceException.illegalArgument("ordering the terms of an [ip] field by [_key] is not supported");
         }
         Predicate<Object> wanted = filter.on(column);
-        // Those of every shard may be kept until the best terms are known.
-        if (!children.isEmpty() && !order.usesChildren()) scope.workspace().holdBeside(children.bindingBytes());
+        // A shard that postpones its sub-aggregations keeps their binding until the best terms are known.
+        boolean mayPostpone = !children.isEmpty()
+                && !order.usesChildren()
+                && scope.workspace().tryHoldBeside(children.bindingBytes());
         Aggregations.Bound bound = children.bind(scope);
         if (minCount == 0) noteEveryKey(scope, column, wanted);
         if (!(column instanceof KeywordColumn keywords))
             return segment -> byKey(column.open(segment), wanted, bound.open(segment));
-        return segment -> order.usesChildren()
-                ? byOrdinal(keywords, wanted, bound, segment, scope)
-                : byId(keywords, wanted, bound, segment, scope);
+        if (mayPostpone || children.isEmpty()) return segment -> byId(keywords, wanted, bound, segment, scope);
+        return segment -> new ByOrdinal(keywords.open(segment), wanted, bound.open(segment), null);
     }
 
     private ByOrdinal byOrdinal(
@@ -100,7 +101,7 @@ final class Terms implements Aggregation {
             Scope scope)
             throws IOException {
         KeywordColumn.Ordinals ordinals = keywords.open(segment);
-        boolean mostAreDropped = !children.isEmpty() && !order.usesChildren() && ordinals.size() / 2 > nodeSize;
+        boolean mostAreDropped = !children.isEmpty() && ordinals.size() / 2 > nodeSize;
         return new ByOrdinal(
                 ordinals,
                 wanted,

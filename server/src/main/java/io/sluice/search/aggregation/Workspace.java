@@ -15,6 +15,7 @@ public final class Workspace {
     static final int BYTES_PER_BUCKET = 160;
 
     private static final int HOLD_STEP_BYTES = 64 << 10;
+    private static final int MAX_BYTES_BESIDE = 32 << 20;
 
     private final long limitBytes;
     private final LongConsumer hold;
@@ -23,6 +24,7 @@ public final class Workspace {
     private long usedBytes;
     private long heldBytes;
     private long partsBytes;
+    private long besideBytes;
 
     /** One that no budget counts. */
     public Workspace(long limitBytes) {
@@ -93,9 +95,12 @@ public final class Workspace {
         holdWhatIsUsed();
     }
 
-    /** For memory that lasts as long as the buckets, and is neither encoded nor theirs to limit. */
-    void holdBeside(long bytes) {
+    /** For memory that would last as long as the buckets, and that the caller can do without. */
+    synchronized boolean tryHoldBeside(long bytes) {
+        if (besideBytes + bytes > MAX_BYTES_BESIDE) return false;
         hold.accept(bytes);
+        besideBytes += bytes;
+        return true;
     }
 
     private void holdWhatIsUsed() {
