@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,11 @@ public final class Requests {
     /** The same, but a request may end by throwing its latest failure. */
     public Requests givingUp(GiveUp when) {
         return new Requests(fibers, sender.givingUp(when), partBytes, hedging);
+    }
+
+    /** The same, but a request is cancelled once that no longer holds. */
+    public Requests onlyWhile(BooleanSupplier wanted) {
+        return new Requests(fibers, sender.onlyWhile(wanted), partBytes, hedging);
     }
 
     /** Whether the store has refused one lately. */

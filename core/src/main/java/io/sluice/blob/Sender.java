@@ -35,6 +35,11 @@ record Sender(
         return new Sender(fibers, store, budget, health, priority, job, wanted, when);
     }
 
+    Sender onlyWhile(BooleanSupplier also) {
+        BooleanSupplier both = () -> wanted.getAsBoolean() && also.getAsBoolean();
+        return new Sender(fibers, store, budget, health, priority, job, both, giveUp);
+    }
+
     <T> T send(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
         return send(errand, null, request);
     }

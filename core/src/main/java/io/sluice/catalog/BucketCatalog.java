@@ -182,12 +182,12 @@ public final class BucketCatalog {
     }
 
     private Stored<CatalogObject> read(Requests requests) {
-        Moment sentAt = Moment.now(fibers);
-        BlobStore.Blob blob = require(requests);
+        Requests.Dated<BlobStore.Blob> read = require(requests);
+        BlobStore.Blob blob = read.value();
         // A damaged definition is read again each time, since it may have been put back.
         boolean known = blob.etag().equals(lastSeen.etag()) && current.damage().isEmpty();
         Stored<CatalogObject> stored = known ? lastSeen : remember(load(fibers, requests, blob, current));
-        if (sentAt.millis() > provenAt.millis()) provenAt = sentAt;
+        if (read.sentAt().millis() > provenAt.millis()) provenAt = read.sentAt();
         return stored;
     }
 
@@ -230,12 +230,12 @@ public final class BucketCatalog {
                 return new Stored<>(new CatalogObject(stored.format(), filled, stored.recentChanges()), blob.etag());
             // Cleanup may have taken a definition that was replaced meanwhile.
             damageBefore = filled.damage();
-            blob = require(requests);
+            blob = require(requests).value();
         }
     }
 
-    private static BlobStore.Blob require(Requests requests) {
-        BlobStore.Blob blob = requests.get(Keys.CATALOG);
+    private static Requests.Dated<BlobStore.Blob> require(Requests requests) {
+        Requests.Dated<BlobStore.Blob> blob = requests.getDated(Keys.CATALOG);
         if (blob == null) throw new CorruptDataException("the catalog is missing from the bucket");
         return blob;
     }

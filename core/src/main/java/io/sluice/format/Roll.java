@@ -1,6 +1,7 @@
 package io.sluice.format;
 
 import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param beat 0, or a number that its controller changes every second because another could be elected beside it
  */
 public record Roll(long epoch, long version, List<Entry> entries, long challenge, long beat, Orders orders) {
-    public static final String KEY = "members";
-
     /** A node. Its incarnation is the run of its process that answers the controller, or 0 if none does. */
     public record Entry(String name, String address, boolean alive, long incarnation) {}
 
@@ -43,8 +42,8 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
         return new Roll(epoch, version, entries, number, beat, orders);
     }
 
-    public byte[] encode() {
-        return Envelope.ROLL.wrap(out -> orders.writeTo(out.number(epoch)
+    void writeTo(Encoder out) {
+        orders.writeTo(out.number(epoch)
                 .number(version)
                 .list(
                         entries,
@@ -53,11 +52,10 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                                 .flag(entry.alive())
                                 .fixedLong(entry.incarnation()))
                 .fixedLong(challenge)
-                .fixedLong(beat)));
+                .fixedLong(beat));
     }
 
-    public static Roll decode(byte[] bytes) {
-        Decoder in = Envelope.ROLL.unwrap(bytes);
+    static Roll readFrom(Decoder in) {
         return new Roll(
                 in.number(),
                 in.number(),

@@ -1,14 +1,14 @@
 package io.sluice.node;
 
-import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
-import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.cluster.Registration;
 import io.sluice.format.Keys;
 import io.sluice.format.Roll;
+import io.sluice.format.StoredRoll;
+import io.sluice.format.StoredRoll.Found;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import java.util.concurrent.CancellationException;
@@ -32,19 +32,18 @@ final class RollCall {
     /** Once or twice, a late write of a cluster that has died may undo a challenge. */
     private static final int ANSWERS_NEEDED = 3;
 
-    /** The roll is null if the bucket has none, or a damaged one. */
-    record Found(@Nullable Roll roll, BlobStore.Condition unchanged) {}
-
     /** The roll as a challenge last found it, and whether its cluster kept undoing the mark. */
     record Verdict(@Nullable Roll roll, boolean answered) {}
 
     private final Fibers fibers;
     private final Bucket bucket;
+    private final StoredRoll stored;
     private final Incumbent incumbent;
 
     RollCall(Fibers fibers, Bucket bucket) {
         this.fibers = fibers;
         this.bucket = bucket;
+        this.stored = new StoredRoll(fibers);
         this.incumbent = new Incumbent(fibers);
     }
 
@@ -70,9 +69,9 @@ final class RollCall {
                     // That mark may have been there for long, so only a later roll says that the name is still this
                     // node's.
                     replace(found, roll.challenged(0));
-                    roll = read().roll();
+                    found = read();
                 }
-                standing.onRoll(roll, sentAt);
+                standing.onRoll(found.roll(), found.at());
             } catch (CancellationException | BlobException _) {
                 // It stays unsure.
             }
@@ -139,22 +138,15 @@ final class RollCall {
     }
 
     private Found read(long patienceMillis) {
-        BlobStore.Blob blob = requests(patienceMillis).get(Roll.KEY);
-        if (blob == null) return new Found(null, BlobStore.Condition.ABSENT);
-        BlobStore.Condition unchanged = new BlobStore.Condition.Matches(blob.etag());
-        try {
-            Roll roll = Roll.decode(blob.bytes());
-            incumbent.onRoll(roll);
-            return new Found(roll, unchanged);
-        } catch (CorruptDataException _) {
-            return new Found(null, unchanged);
-        }
+        Found found = stored.read(requests(patienceMillis));
+        Roll roll = found.roll();
+        if (roll != null) incumbent.onRoll(roll);
+        return found;
     }
 
     /** False if another node has changed it since. */
     boolean replace(Found found, Roll next) {
-        return requests(PATIENCE_MILLIS).write(Roll.KEY, next.encode(), found.unchanged())
-                instanceof Requests.Outcome.Won;
+        return stored.replace(requests(PATIENCE_MILLIS), found, next);
     }
 
     /** The roll, if it can be read in a moment. */

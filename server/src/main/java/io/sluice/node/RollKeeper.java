@@ -7,6 +7,7 @@ import io.sluice.cluster.Stamp;
 import io.sluice.control.Attendance;
 import io.sluice.format.Orders;
 import io.sluice.format.Roll;
+import io.sluice.format.StoredRoll;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import java.util.HashSet;
@@ -175,12 +176,11 @@ final class RollKeeper {
 
     private void renew(Attendance attendance, Roll due, Predicate<Roll> ours) {
         try {
-            Moment sentAt = Moment.now(fibers);
-            RollCall.Found found = call.read();
+            StoredRoll.Found found = call.read();
             Roll present = found.roll();
             Lease last = lease;
             if (last != null && due.beat() == 0 && last.roll().equals(present) && saysTheSame(last.roll(), due)) {
-                hold(last.roll(), sentAt);
+                hold(last.roll(), found.at());
                 return;
             }
             mayHaveChanged = true;
@@ -200,7 +200,7 @@ final class RollKeeper {
             }
             if (!call.replace(found, due)) return;
             if (present != null) noteLeftOut(present, due);
-            hold(due, sentAt);
+            hold(due, found.at());
             storedLayout = Stamp.of(attendance.layout());
             // A cluster that starts has news all the time.
             fibers.sleep(2 * RollCall.LOOK_MILLIS);
@@ -223,7 +223,7 @@ final class RollKeeper {
     }
 
     /**
-     * One key that fails must not stop every search, and no other cluster starts without that key either. That does not hold for a
+     * A roll that fails, under two of its keys, must not stop every search, and no other cluster starts without it either. That does not hold for a
      * node that was paused, and a store that has only just returned must not pass for one in which the roll fails alone.
      */
     private void excuseIfOnlyTheRollFails(Predicate<Roll> ours) {

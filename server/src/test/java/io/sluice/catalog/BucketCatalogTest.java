@@ -63,6 +63,22 @@ final class BucketCatalogTest {
         assertThat(stored.version()).isEqualTo(NODES * CHANGES);
     }
 
+    /** Or an outage that follows another would find the catalog already old. */
+    @Test
+    void aReadIsDatedFromTheTryThatWasAnswered() {
+        World world = new World(1);
+        SimFibers fibers = new SimFibers(world);
+        CompletableFuture<BucketCatalog> opened = fibers.supply(() -> open(world, fibers, objects));
+        assertThat(world.runUntil(opened::isDone, 60_000)).isTrue();
+        fibers.start(opened.join()::keepFresh);
+        faults.refused = _ -> true;
+        CompletableFuture<Catalog> read = fibers.supply(opened.join()::refresh);
+        world.runFor(8_000);
+        faults.refused = _ -> false;
+        assertThat(world.runUntil(read::isDone, 2_000)).isTrue();
+        assertThat(opened.join().freshness().ageMillis()).isLessThan(1_000);
+    }
+
     @Test
     void aChangeThatHasWaitedOutAPauseBehindAnotherIsNotMade() {
         World world = new World(1);

@@ -2,17 +2,19 @@ package io.sluice.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.control.Attendance;
+import io.sluice.format.Orders;
 import io.sluice.format.Roll;
+import io.sluice.format.StoredRoll;
 import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
 import io.sluice.sim.World;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +24,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** A node is about to become the first controller that its coordinator has seen, on a bucket that has had one. */
 final class RollCallTest {
@@ -99,8 +103,13 @@ final class RollCallTest {
         return new Kept(keeper, roll.incumbent());
     }
 
+    /** The newest copy, so that even a change that is half made shows. */
     private Roll stored() {
-        return Roll.decode(objects.objects().get(Roll.KEY).bytes());
+        return StoredRoll.KEYS.stream()
+                .map(key -> StoredRoll.Version.decode(objects.objects().get(key).bytes()))
+                .max(Comparator.comparingLong(StoredRoll.Version::serial))
+                .orElseThrow()
+                .roll();
     }
 
     /** A node that has that layout, and hears no controller. */
@@ -115,12 +124,13 @@ final class RollCallTest {
     @Test
     void aLateWriteOfADeadClusterIsNoRival() {
         running = false;
-        BlobStore.Blob late = objects.objects().get(Roll.KEY);
+        Roll late = stored();
         RollCall roll = open();
         CompletableFuture<List<Roll.Entry>> found =
                 roll.fibers().supply(() -> new RollKeeper(roll, NEW).rivals(false, Map::of));
         world.runFor(3_000);
-        objects.objects().put(Roll.KEY, late);
+        RollCall dead = open();
+        dead.fibers().start(() -> dead.replace(dead.read(), late));
 
         assertThat(world.runUntil(found::isDone, 20_000)).isTrue();
         assertThat(found.join()).isEmpty();
@@ -305,31 +315,70 @@ final class RollCallTest {
 
     @Test
     void aControllerThatIsOnlyExcusedVouchesForNobody() {
-        faults.refused = Roll.KEY::equals;
+        faults.refused = StoredRoll.KEYS::contains;
         world.runFor(RollKeeper.LEASE_MILLIS);
         assertThat(world.runUntil(old.keeper()::knowsEveryMember, 60_000)).isFalse();
         faults.refused = _ -> false;
         assertThat(world.runUntil(old.keeper()::knowsEveryMember, 10_000)).isTrue();
     }
 
-    /** A known issue: only one of them should. */
-    @Test
-    void bothSidesOfAPartitionStayInOfficeWhileTheRollFails() {
-        faults.refused = Roll.KEY::equals;
+    private void failKey(String key) {
+        faults.refused = key::equals;
+        faults.unwritable = key::equals;
+    }
+
+    @ParameterizedTest
+    @FieldSource("io.sluice.format.StoredRoll#KEYS")
+    void oneSideOfAPartitionStaysInOfficeWhileAKeyFails(String key) {
+        failKey(key);
         backed = true;
         Kept other = keep(NEW, () -> alone(NEW, 2, true));
         world.runFor(200);
         backed = false;
         world.runFor(60_000);
-        assertThat(List.of(old, other)).noneMatch(side -> side.incumbent().isOutsider(Map::of));
+        assertThat(other.incumbent().isOutsider(Map::of)).isTrue();
+        assertThat(other.keeper().holdsRoll(2)).isFalse();
         assertThat(old.keeper().holdsRoll(1)).isTrue();
-        assertThat(other.keeper().holdsRoll(2)).isTrue();
+        assertThat(old.keeper().knowsEveryMember()).isTrue();
+    }
+
+    @ParameterizedTest
+    @FieldSource("io.sluice.format.StoredRoll#KEYS")
+    void aControllerWhoseLeaseHasLapsedRegainsItWhileAKeyFails(String key) {
+        failKey(key);
+        running = false;
+        world.runFor(20_000);
+        assertThat(old.keeper().holdsRoll(1)).isFalse();
+        running = true;
+        assertThat(world.runUntil(() -> old.keeper().holdsRoll(1), 2_000)).isTrue();
+    }
+
+    @ParameterizedTest
+    @FieldSource("io.sluice.format.StoredRoll#KEYS")
+    void aRestartedNodeIsNamedWhileAKeyFails(String key) {
+        failKey(key);
+        aProcessOutlastsWhatItsPredecessorLastRead();
+    }
+
+    /** It has its coordinator, so nothing else would show the stranger's controller that it is at work. */
+    @Test
+    void aControllerWhoseRollAStrangerHasReplacedBeats() {
+        world.runFor(20_000);
+        Roll theirs = new Roll(
+                2, 1, List.of(new Roll.Entry("new", "new:1", true, 2)), 0, 0, Orders.NONE);
+        RollCall stranger = open();
+        stranger.fibers().start(() -> stranger.replace(stranger.read(), theirs));
+        Incumbent seen = consult(NEW, alone(NEW, 2, true).layout()).incumbent();
+        for (int seconds = 10; seconds < 60; seconds += 10) {
+            world.runFor(10_000);
+            assertThat(seen.isAtWorkBeside(2, () -> Map.of("new", 2L))).isTrue();
+        }
     }
 
     @Test
     void aRollThatFailsAloneIsExcusedOnlyForASuccessorThatWasBacked() {
         running = false;
-        faults.refused = Roll.KEY::equals;
+        faults.refused = StoredRoll.KEYS::contains;
         backed = true;
         Kept successor = keep(NEW, () -> alone(NEW, 2, true));
         world.runFor(200);
@@ -341,13 +390,13 @@ final class RollCallTest {
 
     @Test
     void aRollThatFailsAloneDoesNotEndTheLease() {
-        faults.refused = Roll.KEY::equals;
+        faults.refused = StoredRoll.KEYS::contains;
         assertThat(world.runUntil(() -> !old.keeper().holdsRoll(1), 100_000)).isFalse();
         faults.refused = _ -> true;
         assertThat(world.runUntil(() -> !old.keeper().holdsRoll(1), RollKeeper.LEASE_MILLIS))
                 .isTrue();
         world.runFor(20_000);
-        faults.refused = Roll.KEY::equals;
+        faults.refused = StoredRoll.KEYS::contains;
         assertThat(world.runUntil(() -> old.keeper().holdsRoll(1), 5_000))
                 .as("after an outage")
                 .isTrue();

@@ -35,7 +35,7 @@ public final class SimStore implements BlobStore {
         public Predicate<String> refused = _ -> false;
 
         /** The keys whose PUTs always fail. */
-        Predicate<String> unwritable = _ -> false;
+        public Predicate<String> unwritable = _ -> false;
     }
 
     private final World world;

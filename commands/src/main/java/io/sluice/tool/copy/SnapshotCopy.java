@@ -10,13 +10,14 @@ import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Extent;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
-import io.sluice.format.Roll;
+import io.sluice.format.StoredRoll;
 import io.sluice.runtime.Fibers;
 import io.sluice.snapshot.PinnedShard;
 import io.sluice.snapshot.SnapshotContent;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
+import java.util.Collection;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +43,7 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         SnapshotContent content = SnapshotContent.read(fibers, from, entry.uuid());
         Set<String> present = firstLook("to", () -> presentObjects(entry));
         Vacancy vacancy = null;
-        if (present.contains(Roll.KEY)) {
+        if (hasRoll(present)) {
             vacancy = Vacancy.establish(fibers, to);
             // A cluster that has just stopped may have deleted some since.
             present.retainAll(presentObjects(entry));
@@ -73,6 +74,10 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         return new Result(lacking.size(), done.get(), wanted.size() - lacking.size(), unfit.size());
     }
 
+    private static boolean hasRoll(Collection<String> keys) {
+        return StoredRoll.KEYS.stream().anyMatch(keys::contains);
+    }
+
     /** A mistake in the options shows here, and the store's own words do not say of which bucket. */
     private static <T> T firstLook(String direction, Supplier<T> look) {
         try {
@@ -98,13 +103,14 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
      * One that had none leaves only the tombstones of the copied shards, and perhaps a key from a test of the store. */
     private Set<String> presentObjects(SnapshotEntry entry) {
         List<String> keys = to.list("");
+        boolean hasRoll = hasRoll(keys);
         for (String key : keys) {
             boolean copied = Keys.parseSegmentKey(key) != null
                     || key.startsWith(Keys.SNAPSHOTS)
                     || key.startsWith(Keys.PROBES)
                     || key.equals(Keys.CATALOG)
-                    || key.equals(Roll.KEY)
-                    || (isOwner(key) && keys.contains(Roll.KEY) && neverHadAPrimary(key));
+                    || StoredRoll.KEYS.contains(key)
+                    || (isOwner(key) && hasRoll && neverHadAPrimary(key));
             if (!copied) throw inUse("the object " + key);
         }
         BlobStore.Blob catalog = to.get(Keys.CATALOG);

@@ -1,44 +1,44 @@
 package io.sluice.tool.copy;
 
-import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Roll;
+import io.sluice.format.StoredRoll;
 import io.sluice.runtime.Fibers;
-import java.util.Arrays;
 
 /**
  * Shows that no controller runs on a bucket. Its cleanup would delete a retired shard's objects that no listed snapshot needs yet. A
  * controller undoes any mark on its {@link Roll}, and a new one writes its own. For fibers only.
  */
 final class Vacancy {
-    /** A controller checks the roll every 5 s. */
+    /** A controller checks the roll every 2 s. */
     private static final long ANSWER_MILLIS = 12_000;
 
+    private final StoredRoll stored;
     private final Requests bucket;
-    private final byte[] marked;
+    private final Roll marked;
 
-    private Vacancy(Requests bucket, byte[] marked) {
+    private Vacancy(StoredRoll stored, Requests bucket, Roll marked) {
+        this.stored = stored;
         this.bucket = bucket;
         this.marked = marked;
     }
 
     /** Takes some seconds, and throws if a controller runs. */
     static Vacancy establish(Fibers fibers, Requests bucket) {
-        BlobStore.Blob roll = bucket.get(Roll.KEY);
+        StoredRoll stored = new StoredRoll(fibers);
+        StoredRoll.Found found = stored.read(bucket);
+        Roll roll = found.roll();
         if (roll == null) throw occupied();
-        byte[] marked = Roll.decode(roll.bytes())
-                .challenged(fibers.random().nextLong() | 1)
-                .encode();
-        bucket.write(Roll.KEY, marked, new BlobStore.Condition.Matches(roll.etag()));
+        Roll marked = roll.challenged(fibers.random().nextLong() | 1);
+        stored.replace(bucket, found, marked);
         fibers.sleep(ANSWER_MILLIS);
-        Vacancy vacancy = new Vacancy(bucket, marked);
+        Vacancy vacancy = new Vacancy(stored, bucket, marked);
         vacancy.requireUnbroken();
         return vacancy;
     }
 
     void requireUnbroken() {
-        BlobStore.Blob roll = bucket.get(Roll.KEY);
-        if (roll == null || !Arrays.equals(roll.bytes(), marked)) throw occupied();
+        if (!marked.equals(stored.read(bucket).roll())) throw occupied();
     }
 
     private static IllegalStateException occupied() {

@@ -126,7 +126,7 @@ final class Bucket {
                 || (object.key().endsWith("/borrowed") && !object.probesTheStore())
                 || object.key().startsWith("begun/")
                 || object.key().equals("catalog")
-                || object.key().equals("members");
+                || object.key().matches("(second/|third/)?members");
     }
 
     private void store(Head head) {

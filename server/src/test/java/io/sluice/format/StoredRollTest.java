@@ -1,0 +1,133 @@
+package io.sluice.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.sim.SimBucket;
+import io.sluice.sim.SimFibers;
+import io.sluice.sim.SimStore;
+import io.sluice.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+
+/** The roll's three keys act as one that is replaced with {@code If-Match}. */
+final class StoredRollTest {
+    private World world = new World(1);
+    private SimBucket objects = new SimBucket();
+    private final SimStore.Faults faults = new SimStore.Faults();
+
+    private <T> CompletableFuture<T> start(BiFunction<StoredRoll, Requests, T> node) {
+        SimFibers fibers = new SimFibers(world);
+        SimStore store = new SimStore(world, objects, fibers, faults);
+        Requests requests = new Bucket(fibers, _ -> store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
+        return fibers.supply(() -> node.apply(new StoredRoll(fibers), requests));
+    }
+
+    private <T> T run(BiFunction<StoredRoll, Requests, T> node) {
+        CompletableFuture<T> result = start(node);
+        world.runFor(3_000);
+        assertThat(result).isCompleted();
+        return result.join();
+    }
+
+    private static Roll roll(long version) {
+        return new Roll(1, version, List.of(), 0, 0, Orders.NONE);
+    }
+
+    private void write(long version) {
+        boolean won = run((stored, requests) -> stored.replace(requests, stored.read(requests), roll(version)));
+        assertThat(won).isTrue();
+    }
+
+    private long read() {
+        return run((stored, requests) -> stored.read(requests).roll().version());
+    }
+
+    private void fail(int key) {
+        faults.refused = StoredRoll.KEYS.get(key)::equals;
+        faults.unwritable = faults.refused;
+    }
+
+    @Test
+    void aChangeThatOneKeyMissedIsReadWhileAnotherFails() {
+        for (int version = 0; version < 9; version++) {
+            fail(version / 3);
+            write(version);
+            fail(version % 3);
+            assertThat(read()).isEqualTo(version);
+        }
+    }
+
+    @Test
+    void aHalfMadeChangeThatWasReadStays() {
+        write(1);
+        faults.unwritable = key -> !key.equals(StoredRoll.KEYS.getFirst());
+        var _ = start((stored, requests) -> {
+            long until = world.now() + 1_000;
+            return stored.replace(requests.onlyWhile(() -> world.now() < until), stored.read(requests), roll(2));
+        });
+        world.runFor(3_000);
+        assertThat(read()).as("two keys agree, so nothing need be written").isEqualTo(1);
+        fail(2);
+        assertThat(read()).isEqualTo(2);
+        fail(0);
+        assertThat(read()).isEqualTo(2);
+    }
+
+    @Test
+    void oneWholeCopyIsEnough() {
+        write(7);
+        objects.objects().remove(StoredRoll.KEYS.get(0));
+        objects.objects().put(StoredRoll.KEYS.get(1), new BlobStore.Blob(new byte[9], "damaged"));
+        assertThat(read()).isEqualTo(7);
+    }
+
+    @Test
+    void ofRivalChangesOneWinsAtMostAndIsReadWhicheverKeyFailsLater() {
+        int wins = 0;
+        for (int seed = 0; seed < 300; seed++) {
+            world = new World(seed);
+            objects = new SimBucket();
+            faults.refused = faults.unwritable = _ -> false;
+            write(0);
+            if (seed % 4 < 3) fail(seed % 4);
+            List<Long> winners = new ArrayList<>();
+            for (long version : List.of(1L, 2L, 3L)) {
+                var _ = start((stored, requests) -> {
+                    StoredRoll.Found found = stored.read(requests);
+                    return found.roll().version() == 0
+                            && stored.replace(requests, found, roll(version))
+                            && winners.add(version);
+                });
+            }
+            world.runFor(3_000);
+            assertThat(winners).as("seed %d", seed).hasSizeLessThan(2);
+            wins += winners.size();
+            long first = read();
+            for (int key = 0; key < 3; key++) {
+                fail(key);
+                assertThat(read()).as("seed %d", seed).isEqualTo(first);
+            }
+            assertThat(winners).as("seed %d", seed).isSubsetOf(Set.of(first));
+        }
+        assertThat(wins).isGreaterThan(150);
+    }
+
+    @Test
+    void aReadIsDatedFromTheTriesThatWereAnswered() {
+        write(1);
+        faults.refused = _ -> true;
+        CompletableFuture<StoredRoll.Found> found = start(StoredRoll::read);
+        world.runFor(6_000);
+        faults.refused = _ -> false;
+        assertThat(world.runUntil(found::isDone, 2_000)).isTrue();
+        assertThat(found.join().at().ageMillis()).isLessThan(1_500);
+    }
+}
