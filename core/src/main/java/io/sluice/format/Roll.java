@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch that of the layout which it was taken from
  * @param version the same
- * @param challenge 0, or a number put there by a node that wants to know whether this controller still runs
+ * @param challenge 0, or a number put there by a node that wants to know whether this cluster still runs.
+ *     Any of its nodes undoes an odd one, and only its controller an even one
  * @param beat 0, or a number that its controller changes every second because another could be elected beside it
  */
 public record Roll(long epoch, long version, List<Entry> entries, long challenge, long beat, Orders orders) {

@@ -9,7 +9,6 @@ import io.sluice.cluster.Registration;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
@@ -25,17 +24,18 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
     private final ClusterAdmin admin;
 
     /**
+     * @param incarnation positive, under 2^62 and different for each run of the process
      * @param status called a few times a second, on the thread that also runs the layout's listeners
      * @param onShare told, on that thread, how many store requests a second this node may use
      */
     public ClusterNode(
             ClusterSettings settings,
+            long incarnation,
             Transport transport,
             AddressBook addresses,
             CatalogService catalog,
             Supplier<NodeStatus> status,
             DoubleConsumer onShare) {
-        long incarnation = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
         var self = new Registration(
                 settings.name(), settings.zone(), settings.httpUrl(), settings.transportAddress(), incarnation);
         this.self = self;

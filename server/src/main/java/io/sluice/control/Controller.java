@@ -80,6 +80,8 @@ final class Controller implements Prober.Listener {
         this.scheduler = scheduler;
         this.prober = new Prober(transport, addresses, clock, this::execute, this);
         this.campaign = new Campaign(agent, transport, prober, clock, this::execute, this::takeOffice);
+        if (agent.layout().epoch() == 0)
+            agent.host().survivors().forEach((node, address) -> prober.add(node, address, true));
         prober.add(settings.name(), settings.transportAddress(), true);
         prober.probeNow(settings.name());
         watchMembersOf(agent.layout());
@@ -279,6 +281,7 @@ final class Controller implements Prober.Listener {
         reports.forEach(report -> feed(fresh, report));
         planner = fresh;
         plan();
+        forgetStrangers();
     }
 
     /** Returns whether the node has joined, returned or restarted, which the layout must say before the node sees it. */

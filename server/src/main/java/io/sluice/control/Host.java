@@ -54,6 +54,14 @@ public interface Host {
         return Layout.NONE;
     }
 
+    /**
+     * The addresses, by name, of nodes that may have the cluster's layout though the coordinator does not list them. It is asked
+     * after {@link #mayFound} has agreed.
+     */
+    default Map<String, String> survivors() {
+        return Map.of();
+    }
+
     /** Whether the orders in that layout of this node's controller would outlast a restart of the whole cluster. */
     default boolean hasStored(Stamp layout) {
         return true;

@@ -79,6 +79,11 @@ final class MemberHost implements Host {
     }
 
     @Override
+    public Map<String, String> survivors() {
+        return keeper.survivors();
+    }
+
+    @Override
     public boolean hasStored(Stamp layout) {
         return !layout.isAfter(keeper.storedLayout());
     }

@@ -161,6 +161,7 @@ final class Node {
                 new Problems(bucket.health(), resources.room(), resources.segmentMemory(), catalog, schemas));
         cluster = new ClusterNode(
                 settings,
+                disk.newIncarnation(),
                 transport,
                 addresses,
                 catalog,

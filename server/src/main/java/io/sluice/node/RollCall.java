@@ -14,6 +14,7 @@ import io.sluice.runtime.Moment;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Roll} in the bucket, for a node that no controller speaks for. A controller has a {@link RollKeeper}. For fibers only. */
@@ -31,6 +32,20 @@ final class RollCall {
 
     /** Once or twice, a late write of a cluster that has died may undo a challenge. */
     private static final int ANSWERS_NEEDED = 3;
+
+    /** Who is to undo a mark. Its lowest bit says. */
+    enum Asked {
+        CONTROLLER,
+        ANY_NODE;
+
+        static Asked by(long mark) {
+            return (mark & 1) == 0 ? CONTROLLER : ANY_NODE;
+        }
+
+        long newMark(RandomGenerator random) {
+            return this == ANY_NODE ? random.nextLong() | 1 : (random.nextLong() | 2) & ~1;
+        }
+    }
 
     /** The roll as a challenge last found it, and whether its cluster kept undoing the mark. */
     record Verdict(@Nullable Roll roll, boolean answered) {}
@@ -65,7 +80,7 @@ final class RollCall {
             try {
                 Found found = read();
                 Roll roll = found.roll();
-                if (roll != null && roll.challenge() != 0 && standing.isLiveIn(roll)) {
+                if (roll != null && Asked.by(roll.challenge()) == Asked.ANY_NODE && standing.isLiveIn(roll)) {
                     // That mark may have been there for long, so only a later roll says that the name is still this
                     // node's.
                     replace(found, roll.challenged(0));
@@ -102,7 +117,7 @@ final class RollCall {
      * Finds out whether the roll's cluster still runs, by a mark that it would undo. Several nodes may ask at once, so each watches
      * whichever mark is there. It ends at once on a roll that {@code needsNone}.
      */
-    Verdict challenge(Predicate<Roll> needsNone) {
+    Verdict challenge(Asked asked, Predicate<Roll> needsNone) {
         long startedAt = fibers.millis();
         long mark = 0;
         long markedAt = 0;
@@ -120,9 +135,12 @@ final class RollCall {
                 }
                 if (answers >= ANSWERS_NEEDED && fibers.millis() - startedAt >= REGISTER_MILLIS)
                     return new Verdict(roll, true);
-                if (mark != 0 && sentAt - markedAt >= CHALLENGE_MILLIS) return new Verdict(roll, false);
-                long fresh = fibers.random().nextLong() | 1;
-                if (mark == 0 && replace(found, roll.challenged(fresh))) {
+                long stayedMillis = mark == 0 ? 0 : sentAt - markedAt;
+                boolean asksEnough = asked == Asked.CONTROLLER || Asked.by(mark) == Asked.ANY_NODE;
+                if (asksEnough && stayedMillis >= CHALLENGE_MILLIS) return new Verdict(roll, false);
+                long fresh = asked.newMark(fibers.random());
+                // A mark that asks too few is left until its maker has had its verdict and used it.
+                if ((mark == 0 || stayedMillis >= 2 * CHALLENGE_MILLIS) && replace(found, roll.challenged(fresh))) {
                     mark = fresh;
                     markedAt = fibers.millis();
                 }

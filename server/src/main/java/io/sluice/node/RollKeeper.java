@@ -57,6 +57,7 @@ final class RollKeeper {
     private volatile @Nullable Lease lease;
     private volatile Stamp storedLayout = Stamp.NONE;
     private volatile Orders lastClustersOrders = Orders.NONE;
+    private volatile Map<String, String> survivors = Map.of();
 
     /** Another cluster's, which this node may replace as long as it stays just so. */
     private volatile @Nullable Roll abandoned;
@@ -92,6 +93,14 @@ final class RollKeeper {
         return lastClustersOrders;
     }
 
+    /**
+     * The addresses of the nodes that {@link #rivals} found with no controller. It has none from a roll that nobody answered for:
+     * the bucket may be a copy, and those nodes the original's. Any thread may ask.
+     */
+    Map<String, String> survivors() {
+        return survivors;
+    }
+
     /** Whether no other cluster can have taken the bucket from this node's controller of that epoch. Any thread may ask. */
     boolean holdsRoll(long epoch) {
         Lease last = lease;
@@ -111,32 +120,32 @@ final class RollKeeper {
 
     /**
      * The members of a cluster that runs on this bucket under another coordinator, or none. Unless this node can see one of the
-     * last cluster's nodes, or all of those have restarted, that takes some seconds to rule out. A node of that cluster waits for
-     * as long as it runs, since it may only be out of reach, unless most of its nodes have restarted under this coordinator.
+     * last cluster's nodes, or all of those are known to have ended, that takes some seconds to rule out. A node of that cluster
+     * waits for as long as it has a controller, which may only be out of reach.
      *
      * @param usedDisk whether this node's folder has been part of this bucket's cluster
      * @param registered the nodes that this node's coordinator lists
      */
     List<Roll.Entry> rivals(boolean usedDisk, Supplier<Map<String, Registration>> registered) {
+        Predicate<Roll> isOfThisNode = roll -> usedDisk && hasThisAddress(roll);
         Predicate<Roll> needsNoChallenge = roll -> {
             Map<String, Registration> listed = registered.get();
-            return (usedDisk
-                            && hasThisAddress(roll)
-                            && restarted(roll, listed) == live(roll).size())
+            return (isOfThisNode.test(roll) && haveAllRestarted(roll, listed))
                     || roll.sharesProcess(listed.values().stream()
                             .collect(Collectors.toMap(Registration::name, Registration::incarnation)));
         };
-        // The rest undo every mark, but can elect nobody. A roll with a mark would change before it is replaced.
-        Predicate<Roll> isOutvoted = roll -> roll.challenge() == 0
-                && 2 * restarted(roll, registered.get()) > live(roll).size();
-        RollCall.Verdict verdict = call.challenge(needsNoChallenge);
-        while (verdict.answered() && usedDisk && hasThisAddress(Objects.requireNonNull(verdict.roll()))) {
+        RollCall.Verdict verdict = call.challenge(RollCall.Asked.ANY_NODE, needsNoChallenge);
+        boolean runsOnThisBucket = verdict.answered();
+        while (verdict.answered() && isOfThisNode.test(Objects.requireNonNull(verdict.roll()))) {
             LOG.error("this node's cluster is running, but its coordinator lists none of the other nodes."
-                    + " They are cut off from it, or have another --coordinator");
-            verdict = call.challenge(needsNoChallenge.or(isOutvoted));
+                    + " They are cut off from it or have another --coordinator, or this machine is a clone");
+            // Nodes without the coordinator can elect nobody, so it would be no use to wait for them.
+            verdict = call.challenge(RollCall.Asked.CONTROLLER, needsNoChallenge);
         }
         Roll roll = verdict.roll();
         if (roll == null) return List.of();
+        if (runsOnThisBucket)
+            survivors = live(roll).stream().collect(Collectors.toMap(Roll.Entry::name, Roll.Entry::address));
         lastClustersOrders = roll.orders();
         if (verdict.answered()) return roll.entries();
         abandoned = roll;
@@ -248,8 +257,8 @@ final class RollKeeper {
                 "this node does not act as controller, since the bucket is in use by nodes that it does not hear: {}."
                         + " If those are another cluster, stop one of the two",
                 theirs.entries().stream().map(Roll.Entry::address).limit(3).toList());
-        RollCall.Verdict verdict = call.challenge(ours);
-        while (verdict.answered()) verdict = call.challenge(ours);
+        RollCall.Verdict verdict = call.challenge(RollCall.Asked.ANY_NODE, ours);
+        while (verdict.answered()) verdict = call.challenge(RollCall.Asked.ANY_NODE, ours);
         Roll last = verdict.roll();
         if (last != null && !ours.test(last)) {
             fibers.sleep(Standing.NAME_KEPT_MILLIS + RollCall.LOOK_MILLIS);
@@ -271,14 +280,12 @@ final class RollKeeper {
         return roll.entries().stream().filter(Roll.Entry::alive).toList();
     }
 
-    /** How many of its live nodes have left their names and addresses to new processes. */
-    private long restarted(Roll roll, Map<String, Registration> listed) {
-        return live(roll).stream()
-                .filter(entry -> {
-                    Registration node = entry.name().equals(self.name()) ? self : listed.get(entry.name());
-                    return node != null && node.transportAddress().equals(entry.address());
-                })
-                .count();
+    /** Whether the process of each of its live nodes has left its folder to a new one. */
+    private boolean haveAllRestarted(Roll roll, Map<String, Registration> listed) {
+        return live(roll).stream().allMatch(entry -> {
+            Registration node = entry.name().equals(self.name()) ? self : listed.get(entry.name());
+            return node != null && Incarnations.hasEnded(entry.incarnation(), node.incarnation());
+        });
     }
 
     private boolean hasThisAddress(Roll roll) {

@@ -31,6 +31,11 @@ final class ShardDisk {
         if (lock.tryLock() == null) throw new IOException("another node is using " + directory);
     }
 
+    /** A number for this run of the process. */
+    long newIncarnation() {
+        return Incarnations.next(shards.resolveSibling("lock"));
+    }
+
     Path folder(ShardId shard) {
         return shards.resolve(shard.toString());
     }

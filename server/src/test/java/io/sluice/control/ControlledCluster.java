@@ -60,6 +60,9 @@ final class ControlledCluster implements AutoCloseable {
     /** Those that have long read the roll of a later controller than theirs. */
     final Set<String> superseded = ConcurrentHashMap.newKeySet();
 
+    /** The addresses that a node with no layout has from the roll. */
+    final Map<String, String> survivors = new TreeMap<>();
+
     private final Map<String, Node> nodes = new TreeMap<>();
     private final FakeCatalog catalog = new FakeCatalog(1, "{}");
     private final PriorityQueue<Event> events =
@@ -222,6 +225,11 @@ final class ControlledCluster implements AutoCloseable {
         public void onProbe(boolean confirmsLast, boolean unrivalled, boolean holdsRoll) {
             vouchedFor = unrivalled;
             if (confirmsLast) overruled.remove(self.name());
+        }
+
+        @Override
+        public Map<String, String> survivors() {
+            return survivors;
         }
 
         @Override

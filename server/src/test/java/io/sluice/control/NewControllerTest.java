@@ -170,6 +170,21 @@ class NewControllerTest {
     }
 
     @Test
+    void aRestartedNodeTakesOnTheNodesThatCannotReachTheCoordinator() {
+        try (var cluster = new ControlledCluster(3)) {
+            String old = cluster.names.getLast();
+            long epoch = cluster.layoutOf(old).epoch();
+            cluster.restart(old);
+            cluster.register(List.of(old));
+            cluster.names.forEach(name -> cluster.survivors.put(name, name + ":1"));
+            cluster.runFor(10_000);
+            assertThat(cluster.layoutOf(old).nodes()).containsOnlyKeys(cluster.names);
+            assertThat(cluster.names).allMatch(name -> cluster.layoutOf(name).epoch() > epoch);
+            assertThat(cluster.convicted).isEmpty();
+        }
+    }
+
+    @Test
     void aControllerThatHasNeitherCoordinatorNorStoreLearnsOfItsRivalFromItsNodes() {
         try (var cluster = new ControlledCluster(4)) {
             cluster.network = (from, to, _) -> from.equals(NEXT) == to.equals(NEXT) ? 1 : ControlledCluster.NEVER;

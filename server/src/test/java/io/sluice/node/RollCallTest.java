@@ -282,8 +282,8 @@ final class RollCallTest {
         assertThat(world.runUntil(founder.keeper()::knowsEveryMember, 1_000)).isTrue();
     }
 
-    @Test
-    void aRestartedMajorityDoesNotWaitForGoodForANodeThatIsOutOfReach() {
+    /** The controller of three nodes dies, and the other two hear nobody. Returns the next run of the first. */
+    private Registration loseTheControllerOfThree() {
         running = false;
         Registration third = new Registration("third", "", "", "third:1", 5);
         TreeMap<String, Layout.Member> all = new TreeMap<>();
@@ -295,22 +295,57 @@ final class RollCallTest {
         keep(OLD, office::get);
         world.runFor(1_000);
         office.set(null);
+        consult(NEW, layout);
         consult(third, layout);
+        return new Registration("old", "", "", "old:1", 4);
+    }
 
-        Registration again = new Registration("new", "", "", "new:1", 3);
-        Map<String, Registration> registered = new TreeMap<>(Map.of("new", again));
+    @Test
+    void aRestartedNodeDoesNotWaitForGoodForNodesThatCanElectNobody() {
+        Registration again = loseTheControllerOfThree();
         RollCall roll = open();
         RollKeeper keeper = new RollKeeper(roll, again);
-        CompletableFuture<List<Roll.Entry>> rivals = roll.fibers().supply(() -> keeper.rivals(true, () -> registered));
-        assertThat(world.runUntil(rivals::isDone, 60_000)).as("one of three").isFalse();
-        registered.put("old", new Registration("old", "", "", "old:1", 4));
-        world.runUntil(rivals::isDone, 3_000);
+        CompletableFuture<List<Roll.Entry>> rivals = roll.fibers().supply(() -> keeper.rivals(true, Map::of));
+        assertThat(world.runUntil(rivals::isDone, 20_000))
+                .as("they may be about to register")
+                .isFalse();
+        world.runUntil(rivals::isDone, 8_000);
         assertThat(rivals).isCompletedWithValue(List.of());
+        assertThat(keeper.survivors()).containsEntry("new", "new:1").containsEntry("third", "third:1");
 
         roll.fibers().start(() -> keeper.keep(() -> alone(again, 2, true), () -> false));
         assertThat(world.runUntil(() -> keeper.holdsRoll(2), 1_000)).isTrue();
         assertThat(world.runUntil(keeper::knowsEveryMember, Standing.NAME_KEPT_MILLIS))
                 .isFalse();
+    }
+
+    @Test
+    void aMarkThatOnlyAControllerUndoesLetsNoStrangerIn() {
+        loseTheControllerOfThree();
+        RollCall roll = open();
+        roll.fibers().start(() -> roll.challenge(RollCall.Asked.CONTROLLER, _ -> false));
+        world.runFor(1_000);
+        assertThat(rivals(new Registration("far", "", "", "far:1", 9), false, Map.of(), 30_000))
+                .hasSize(3);
+    }
+
+    @Test
+    void aCloneWaitsWhileItsOriginalRunsAndCallsNobodyOnACopyOfTheBucket() {
+        Registration clone = new Registration("old", "", "", "old:1", 1L << 40);
+        RollCall roll = open();
+        CompletableFuture<List<Roll.Entry>> rivals =
+                roll.fibers().supply(() -> new RollKeeper(roll, clone).rivals(true, () -> Map.of("old", clone)));
+        assertThat(world.runUntil(() -> rivals.isDone() || !old.keeper().holdsRoll(1), 120_000))
+                .isFalse();
+        running = false;
+        assertThat(world.runUntil(rivals::isDone, 12_000)).isTrue();
+        assertThat(old.keeper().holdsRoll(1)).isFalse();
+
+        RollCall next = open();
+        RollKeeper keeper = new RollKeeper(next, clone);
+        assertThat(world.runUntil(next.fibers().supply(() -> keeper.rivals(true, Map::of))::isDone, 30_000))
+                .isTrue();
+        assertThat(keeper.survivors()).isEmpty();
     }
 
     @Test

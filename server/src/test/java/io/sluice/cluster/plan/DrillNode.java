@@ -16,6 +16,7 @@ import io.sluice.write.FakeCatalog;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.Map;
 import java.util.TreeSet;
 
@@ -62,7 +63,7 @@ final class DrillNode implements AutoCloseable {
                 nodes * PlannedCluster.CAP_PER_NODE,
                 Duration.ofSeconds(60),
                 site.security());
-        cluster = new ClusterNode(settings, transport, addresses, site.catalog(), this::status, _ -> {});
+        cluster = new ClusterNode(settings, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2), transport, addresses, site.catalog(), this::status, _ -> {});
         cluster.onChange(layout -> assigned = layout.shards().entrySet().stream()
                 .filter(shard -> name.equals(shard.getValue().primary())
                         || shard.getValue().replicas().contains(name))
