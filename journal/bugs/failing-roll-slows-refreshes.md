@@ -1,4 +1,4 @@
-# While the roll fails, a restarted node makes refreshes take 10 s
+# While the roll failed, a restarted node made refreshes take 10 s
 
 **Found by** an independent test of [the fix for a failing roll](failing-roll-stops-searches.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** A new process confirms no refresh until the roll has named it for 4 s, since [its predecessor may still serve](twin-missed-a-refresh.md).
 
-**Not fixed.** Ending the wait after a fixed time was considered, and is unsafe: without the roll, [a second controller](failing-roll-two-controllers.md) can back the predecessor for as long as a partition lasts. The wait costs time and no answer.
+**Fix.** The roll has [three keys](roll-has-one-key.md). Ending the wait after a fixed time was considered, and is unsafe: without the roll, [a second controller](failing-roll-two-controllers.md) can back the predecessor for as long as a partition lasts.
 
-**Test.** `known-issues/restart-while-roll-fails.py` shows it.
+**Test.** `RollCallTest.aRestartedNodeIsNamedWhileAKeyFails`.

@@ -8,7 +8,7 @@
 
 **Fix.** They stand in for the roll on any controller whose node has run without a pause since its cluster last held it. The roll must fail between two reads of the catalog that succeed, or a store that has just returned would pass for that fault.
 
-**What remains.** A controller that was paused for 8 s while the key fails, and stays in office, cannot know whether another cluster has started. Its nodes refuse searches until the key works, and health does not say why. `known-issues/paused-while-roll-fails.py` shows it.
+That left a controller that was paused for 8 s while the key failed, which cannot know whether another cluster has started. The roll has since got [three keys](roll-has-one-key.md).
 
 **Cost.** Two reads of the catalog every 2 s while the key fails.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A controller whose lease rests only on those reads vouches for nobody, so its nodes wait out the catalog's lease after each change. Waiting only from the moment of the drop would have left a gap of one lease.
 
-**What remains.** Both controllers stay in office and take the primaries from each other, until the key works or the partition heals. The roll is the only place where they could learn of each other. `RollCallTest.bothSidesOfAPartitionStayInOfficeWhileTheRollFails` asserts that miss.
+Both controllers still stayed in office and took the primaries from each other, until the roll got [three keys](roll-has-one-key.md).
 
 **Cost.** From 8 s after the key begins to fail, changes take 1.5 s, and nodes read the list of indices when it is that old.
 

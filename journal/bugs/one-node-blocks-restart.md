@@ -8,6 +8,6 @@
 
 **Fix.** After one answered challenge it starts if most of the roll's live nodes have restarted under its coordinator. Asking the third node was rejected: no address from the roll may be called, since the bucket may be a copy.
 
-**Cost.** That start takes 15 s longer. The third node is out until it reaches the coordinator. If half of the nodes or more are cut off from the coordinator, the rest still wait for one of them.
+**Cost.** That start takes 15 s longer. The third node is out until it reaches the coordinator. It did not help if half of the nodes were cut off from the coordinator, and [one rule for both](half-the-nodes-block-restart.md) has replaced it.
 
-**Test.** `RollCallTest.aRestartedMajorityDoesNotWaitForGoodForANodeThatIsOutOfReach`.
+**Test.** `RollCallTest.aRestartedNodeDoesNotWaitForGoodForNodesThatCanElectNobody`.

@@ -51,10 +51,10 @@ public final class StoreHealth {
                 .reduce(unansweredSince < 0 ? 0 : now - unansweredSince, Math::max);
     }
 
-    /** The urgent write that has been failing longest, if that is at least so long. */
+    /** The urgent write that has been failing longest, if that is at least so long and its key alone is not the cause. */
     public @Nullable Trouble stuckWrite(long millis) {
         return troubles.stream()
-                .filter(trouble -> trouble.isUrgent() && trouble.errand().stores())
+                .filter(trouble -> trouble.isUrgent() && trouble.errand().stores() && !trouble.isOnlyThisKey())
                 .filter(trouble -> clock.millis() - trouble.sinceMillis() >= millis)
                 .findFirst()
                 .orElse(null);
@@ -109,6 +109,12 @@ public final class StoreHealth {
     public boolean isFailing(String key) {
         return troubles.stream()
                 .anyMatch(trouble -> trouble.errand().key().equals(key) && trouble.failures() >= LASTING_FAILURES);
+    }
+
+    /** Whether a write of that key keeps failing, though this node can write the like. */
+    public boolean failsAlone(String key) {
+        return troubles.stream()
+                .anyMatch(trouble -> trouble.errand().key().equals(key) && trouble.isOnlyThisKey());
     }
 
     /** A running total. */

@@ -17,6 +17,7 @@ public final class Trouble implements AutoCloseable {
     private int errorsAmidRefusals;
     private String cause = "";
     private int blamedFromFailure = Integer.MAX_VALUE;
+    private int keyBlamedFromFailure = Integer.MAX_VALUE;
 
     Trouble(StoreHealth health, Errand errand, Priority priority) {
         this.health = health;
@@ -34,6 +35,15 @@ public final class Trouble implements AutoCloseable {
      */
     public void onWorkedElsewhere(boolean failedHereSince) {
         blamedFromFailure = Math.min(blamedFromFailure, failedHereSince ? failures : failures + 2);
+    }
+
+    /** The like has just worked here too. Unless the store has simply recovered, it fails this very key. */
+    public void onLikeWorked() {
+        keyBlamedFromFailure = Math.min(keyBlamedFromFailure, failures + 2);
+    }
+
+    boolean isOnlyThisKey() {
+        return failures >= keyBlamedFromFailure;
     }
 
     public boolean isOnlyHere() {
@@ -92,6 +102,7 @@ public final class Trouble implements AutoCloseable {
     private void clear() {
         if (failures > 0) health.remove(this);
         failures = 0;
+        keyBlamedFromFailure = Integer.MAX_VALUE;
         blamedFromFailure = Integer.MAX_VALUE;
     }
 

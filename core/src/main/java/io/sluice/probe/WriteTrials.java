@@ -66,13 +66,21 @@ public final class WriteTrials {
             } else if (convalescing) {
                 stuck.onWorkedElsewhere(true);
             } else {
-                if (!stuck.isOnlyHere() && worksElsewhere(stuck.errand()))
-                    stuck.onWorkedElsewhere(!worksAtOnce(stuck.errand()));
+                if (!stuck.isOnlyHere() && worksElsewhere(stuck.errand())) {
+                    boolean failsHere = !worksAtOnce(stuck.errand());
+                    if (failsHere || differsForASuccessor(stuck.errand().key())) stuck.onWorkedElsewhere(failsHere);
+                    else stuck.onLikeWorked();
+                }
                 if (stuck.isOnlyHere()) convalesce(stuck.errand());
                 fibers.sleep(gap);
                 gap = Math.min(LONGEST_GAP_MILLIS, 2 * gap);
             }
         }
+    }
+
+    /** If the like works on both nodes, the store fails that very key, and a failover helps only by bringing another key. */
+    private static boolean differsForASuccessor(String key) {
+        return key.startsWith(Keys.WRITERS) || Keys.parseSegmentKey(key) != null;
     }
 
     private boolean worksElsewhere(Errand errand) {

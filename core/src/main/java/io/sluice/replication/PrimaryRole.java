@@ -1,7 +1,9 @@
 package io.sluice.replication;
 
+import io.sluice.blob.StoreHealth;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.id.CheckpointId;
@@ -114,9 +116,15 @@ final class PrimaryRole implements Takeover.Order {
     }
 
     NodeStatus.PrimaryStatus status() {
-        return tenure != null
-                ? tenure.status()
-                : new NodeStatus.PrimaryStatus(shard, state, highestTerm, CheckpointId.NONE, 0);
+        if (tenure != null) return tenure.status();
+        NodeStatus.PrimaryState shown = cannotClaim() ? NodeStatus.PrimaryState.FAILED : state;
+        return new NodeStatus.PrimaryStatus(shard, shown, highestTerm, CheckpointId.NONE, 0);
+    }
+
+    /** The store may fail those keys for this node only, so another should try. This one keeps its other primaries. */
+    private boolean cannotClaim() {
+        StoreHealth store = node.bucket().health();
+        return store.failsAlone(Keys.owner(shard)) || store.failsAlone(Keys.begun(shard));
     }
 
     @Override

@@ -1,0 +1,79 @@
+package io.sluice.probe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.cluster.FakeView;
+import io.sluice.cluster.Layout;
+import io.sluice.sim.SimBucket;
+import io.sluice.sim.SimFibers;
+import io.sluice.sim.SimNetwork;
+import io.sluice.sim.SimStore;
+import io.sluice.sim.World;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node is blamed for a write that fails only if another would do better. */
+final class WriteTrialsTest {
+    private final World world = new World(1);
+    private final SimNetwork network = new SimNetwork(world);
+    private final SimBucket objects = new SimBucket();
+
+    private record Node(SimFibers fibers, Bucket bucket) {}
+
+    @ParameterizedTest
+    @ValueSource(strings = {"begun/i.0", "catalog", "shards/i.0/owner"})
+    void aKeyThatFailsForAllIsNoNodesFault(String key) {
+        assertThat(isBlamed(key, key::equals, key::equals)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"writers/a-1/head", "shards/i.0/segments/1-1"})
+    void aFailingKeyThatASuccessorWouldNotUseCounts(String key) {
+        assertThat(isBlamed(key, key::equals, key::equals)).isTrue();
+    }
+
+    @Test
+    void aKindOfKeyThatFailsForOneNodeCounts() {
+        assertThat(isBlamed("shards/i.0/owner", key -> key.endsWith("/owner"), _ -> false))
+                .isTrue();
+    }
+
+    private boolean isBlamed(String key, Predicate<String> failsHere, Predicate<String> failsElsewhere) {
+        start("b", failsElsewhere);
+        Node node = start("a", failsHere);
+        node.fibers()
+                .start(() -> node.bucket()
+                        .requests(Priority.URGENT, () -> true)
+                        .putWhole(key, BlobStore.Body.of(new byte[1])));
+        return world.runUntil(() -> node.bucket().health().failingMillis() >= 3_000, 60_000);
+    }
+
+    private Node start(String name, Predicate<String> unwritable) {
+        SimFibers fibers = new SimFibers(world);
+        SimStore.Faults faults = new SimStore.Faults();
+        faults.unwritable = unwritable;
+        SimStore store = new SimStore(world, objects, fibers, faults);
+        Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
+        SortedMap<String, Layout.Member> members = new TreeMap<>();
+        for (String node : List.of("a", "b")) members.put(node, new Layout.Member(node, "", "", "", true, false));
+        FakeView view = new FakeView(name);
+        view.accept(new Layout(1, 1, "a", members, new TreeMap<>()));
+        fibers.start(new WriteTrials(fibers, bucket, network.connect(name, fibers), view)::run);
+        // As a node's reads of heads do.
+        fibers.start(() -> {
+            while (true) {
+                bucket.requests(Priority.URGENT, () -> true).get("other");
+                fibers.sleep(1_000);
+            }
+        });
+        return new Node(fibers, bucket);
+    }
+}
