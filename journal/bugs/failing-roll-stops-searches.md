@@ -8,8 +8,6 @@
 
 **Fix.** They stand in for the roll on any controller whose node has run without a pause since its cluster last held it. The roll must fail between two reads of the catalog that succeed, or a store that has just returned would pass for that fault.
 
-That left a controller that was paused for 8 s while the key failed, which cannot know whether another cluster has started. The roll has since got [three keys](roll-has-one-key.md).
+That left a controller that was paused for 8 s while the key failed, which cannot know whether another cluster has started. The roll has since got [three keys](roll-has-one-key.md), and the catalog [no longer stands in](roll-fails-on-one-side.md).
 
-**Cost.** Two reads of the catalog every 2 s while the key fails.
-
-**Test.** `RollCallTest`: `aRollThatFailsAloneIsExcusedOnlyForASuccessorThatWasBacked`, `aRollThatFailsAloneDoesNotEndTheLease`.
+**Test.** `RollCallTest.aControllerWhoseLeaseHasLapsedRegainsItWhileAKeyFails`.

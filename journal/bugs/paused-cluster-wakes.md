@@ -15,8 +15,8 @@ The first attempt had been given up because a store outage would stop searches a
 | Heads that list processes, and not names | A change of a released format, 10 s for refreshes after each restart, and the two clusters still take shards from each other |
 | A takeover from a stranger waits out its proofs | The stranger's copies draw new ones from any head that lists their name |
 
-**What remains.** So that a failing roll does not stop every search, reads of the catalog prolong the lease while two of [its three keys](roll-has-one-key.md) fail. A second cluster for which they work could start meanwhile. That was not tried on real processes. [A clone](clone-skips-the-lease.md) has its own entry.
+That left [a clone](clone-skips-the-lease.md), and a lease that reads of the catalog [could prolong](roll-fails-on-one-side.md).
 
 **Cost.** The controller reads the roll every 2 s, not 5, and before each write of it. While it cannot reach the store, every node reads the roll each second.
 
-**Test.** `SecondClusterIT`. `RollCallTest`: `aClusterThatWakesLeavesTheBucketToItsSuccessorForAsLongAsThatRuns`, `aRollThatFailsAloneDoesNotEndTheLease`. `StandingTest.aControllerThatHasLostTheRollLeavesTheNameToTheRoll`.
+**Test.** `SecondClusterIT`. `RollCallTest`: `aClusterThatWakesLeavesTheBucketToItsSuccessorForAsLongAsThatRuns`, `aRollThatCannotBeReadEndsTheLease`. `StandingTest.aControllerThatHasLostTheRollLeavesTheNameToTheRoll`.

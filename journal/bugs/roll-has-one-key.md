@@ -6,7 +6,7 @@
 
 **Cause.** The roll is the only place where nodes that cannot reach each other meet. Each earlier fix guessed what an unreadable roll might say.
 
-**Fix.** The roll is kept under three keys with no common prefix, and is what two of them hold (`StoredRoll`). The rules above it are unchanged.
+**Fix.** The roll is kept under three keys with unlike names, and is what two of them hold (`StoredRoll`). Reads of the catalog [no longer stand in for it](roll-fails-on-one-side.md).
 
 | Also considered | Against it |
 |---|---|
@@ -15,7 +15,7 @@
 
 The first version took two keys of three for a win. A test of rival changes then showed a reader that met the winner and the loser on one key each, while the third was slow, and put the loser in place. A change now also needs the third key to show no rival.
 
-**What remains.** That can still happen if two changes race within a round trip, the winner cannot reach the loser's key, and a reader then cannot reach one of the winner's. It acts as a late write of the loser, which the controller meets at its next check. With two keys failing, the three symptoms are as they were.
+**What remains.** That can still happen if two changes race within a round trip, the winner cannot reach the loser's key, and a reader then cannot reach one of the winner's. It acts as a late write of the loser, which the controller meets at its next check. While two keys cannot be read, searches are refused, as in an outage of the store. While two cannot be written, a partition can still leave two controllers, and a restart still slows refreshes.
 
 **Cost.** A read of the roll is two requests and a write four, where each was one. That is one read a second for an idle cluster, and two a second for each node while there is no controller. While a key fails, a write of the roll takes 250 ms longer.
 

@@ -81,6 +81,20 @@ final class PartialStoreIT {
     }
 
     @Test
+    void aNewShardLeavesANodeThatCannotClaimItAndTheOtherPrimariesStay() {
+        Shop shop = new Shop(cluster, 2);
+        String primary = shop.primary();
+        long term = shop.write(primary, "true");
+        cluster.storeFaults(
+                "{\"clients\": [\"%s\"], \"methods\": [\"PUT\"], \"keyPattern\": \"^begun/\", \"errorRate\": 1}"
+                        .formatted(primary));
+        cluster.createIndex("later", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 2}}");
+        cluster.call("PUT", "/later/_doc/1", "{}").ok();
+        assertThat(cluster.primaryOf("later", 0)).isNotEqualTo(primary);
+        assertThat(shop.write(primary, "true")).isEqualTo(term);
+    }
+
+    @Test
     void cleanupGoesOnWithoutTheListOfUploads() {
         Shop shop = new Shop(cluster, 2);
         cluster.storeFaults("{\"operations\": [\"LIST_UPLOADS\"], \"errorRate\": 1, \"errorStatus\": 403}");

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +52,23 @@ public final class StoreHealth {
                 .reduce(unansweredSince < 0 ? 0 : now - unansweredSince, Math::max);
     }
 
-    /** The urgent write that has been failing longest, if that is at least so long and its key alone is not the cause. */
+    /** The urgent write that has been failing longest, if that is at least so long. */
     public @Nullable Trouble stuckWrite(long millis) {
-        return troubles.stream()
-                .filter(trouble -> trouble.isUrgent() && trouble.errand().stores() && !trouble.isOnlyThisKey())
-                .filter(trouble -> clock.millis() - trouble.sinceMillis() >= millis)
+        return stuckWrites(millis).findFirst().orElse(null);
+    }
+
+    /** The same, of those that are not known to fail for their keys alone. */
+    public @Nullable Trouble suspectWrite(long millis) {
+        return stuckWrites(millis)
+                .filter(trouble -> !trouble.isOnlyThisKey())
                 .findFirst()
                 .orElse(null);
+    }
+
+    private Stream<Trouble> stuckWrites(long millis) {
+        return troubles.stream()
+                .filter(trouble -> trouble.isUrgent() && trouble.errand().stores())
+                .filter(trouble -> clock.millis() - trouble.sinceMillis() >= millis);
     }
 
     /** For each kind of request that keeps failing, the oldest case and its cause. */

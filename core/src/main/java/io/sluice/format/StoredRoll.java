@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class StoredRoll {
     private static final Logger LOG = LoggerFactory.getLogger(StoredRoll.class);
 
-    /** They share no prefix, since a store may throttle or fail one. */
-    public static final List<String> KEYS = List.of("members", "second/members", "third/members");
+    /** Their names have nothing in common, since stores throttle by prefix and have rules by name. */
+    public static final List<String> KEYS = List.of("members", "roster", "attendance");
 
     private static final int MAJORITY = 2;
 

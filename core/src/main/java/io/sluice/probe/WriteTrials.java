@@ -60,7 +60,7 @@ public final class WriteTrials {
         long gap = LOOK_EVERY_MILLIS;
         while (true) {
             fibers.sleep(LOOK_EVERY_MILLIS);
-            Trouble stuck = bucket.health().stuckWrite(STUCK_MILLIS);
+            Trouble stuck = bucket.health().suspectWrite(STUCK_MILLIS);
             if (stuck == null) {
                 gap = LOOK_EVERY_MILLIS;
             } else if (convalescing) {

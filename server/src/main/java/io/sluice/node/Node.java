@@ -241,7 +241,7 @@ final class Node {
                 meters,
                 () -> !stopping && standing.isMember() && readiness.isReady());
         RollKeeper keeper = new RollKeeper(roll, cluster.self());
-        fibers.start(() -> keeper.keep(cluster::attendance, standing::isBacked));
+        fibers.start(() -> keeper.keep(cluster::attendance));
         fibers.start(() -> roll.consult(standing));
         cluster.start(new MemberHost(standing, roll, keeper, disk.cluster() != null));
         LOG.info("{} listens at {}", options.name, httpUrl);

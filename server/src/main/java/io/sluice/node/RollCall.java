@@ -5,14 +5,12 @@ import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.cluster.Registration;
-import io.sluice.format.Keys;
 import io.sluice.format.Roll;
 import io.sluice.format.StoredRoll;
 import io.sluice.format.StoredRoll.Found;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -152,11 +150,7 @@ final class RollCall {
     }
 
     Found read() {
-        return read(PATIENCE_MILLIS);
-    }
-
-    private Found read(long patienceMillis) {
-        Found found = stored.read(requests(patienceMillis));
+        Found found = stored.read(requests());
         Roll roll = found.roll();
         if (roll != null) incumbent.onRoll(roll);
         return found;
@@ -164,26 +158,11 @@ final class RollCall {
 
     /** False if another node has changed it since. */
     boolean replace(Found found, Roll next) {
-        return stored.replace(requests(PATIENCE_MILLIS), found, next);
+        return stored.replace(requests(), found, next);
     }
 
-    /** The roll, if it can be read in a moment. */
-    @Nullable
-    Roll peek() {
-        CompletableFuture<Found> read = fibers.supply(() -> read(READ_MILLIS));
-        return succeedsSoon(read) ? read.join().roll() : null;
-    }
-
-    boolean reachesAnotherKey() {
-        return succeedsSoon(fibers.run(() -> requests(READ_MILLIS).get(Keys.CATALOG)));
-    }
-
-    private boolean succeedsSoon(CompletableFuture<?> read) {
-        return fibers.waitFor(read, READ_MILLIS) && !read.isCompletedExceptionally();
-    }
-
-    private Requests requests(long patienceMillis) {
-        long deadline = fibers.millis() + patienceMillis;
+    private Requests requests() {
+        long deadline = fibers.millis() + PATIENCE_MILLIS;
         return bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline);
     }
 }

@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -67,11 +66,8 @@ final class RollKeeper {
     /** The live nodes of a roll that this one replaced, if its layout lacks them. They may not have read that yet. */
     private final Set<String> leftOut = new HashSet<>();
 
-    /** When the roll last failed alone. */
+    /** When this node last found its cluster's roll while it could not replace that. */
     private volatile @Nullable Moment excusedAt;
-
-    /** Null unless this node has run without a pause since its cluster last held the roll. */
-    private @Nullable Moment awakeAt;
 
     private boolean mayHaveChanged;
     private long contestedEpoch;
@@ -152,15 +148,10 @@ final class RollKeeper {
         return List.of();
     }
 
-    /**
-     * Stores each change of the members or orders while this node is the controller, and undoes what others write.
-     *
-     * @param backed as {@link Standing#isBacked}
-     */
-    void keep(Supplier<@Nullable Attendance> office, BooleanSupplier backed) {
+    /** Stores each change of the members or orders while this node is the controller, and undoes what others write. */
+    void keep(Supplier<@Nullable Attendance> office) {
         while (true) {
             fibers.sleep(RollCall.LOOK_MILLIS);
-            noteAwake(backed);
             Attendance attendance = office.get();
             if (attendance == null) continue;
             leftOut.removeAll(attendance.layout().nodes().keySet());
@@ -174,12 +165,7 @@ final class RollKeeper {
                 continue;
             // A later term of this node may hear the roll's nodes again.
             Predicate<Roll> ours = roll -> isOurs(roll, Objects.requireNonNullElse(office.get(), attendance));
-            CompletableFuture<Void> turn = fibers.run(() -> renew(attendance, due, ours));
-            while (!fibers.waitFor(turn, RollCall.READ_MILLIS)) {
-                noteAwake(backed);
-                excuseIfOnlyTheRollFails(ours);
-            }
-            fibers.await(turn);
+            renew(attendance, due, ours);
         }
     }
 
@@ -207,7 +193,7 @@ final class RollKeeper {
                 fibers.sleep(RollCall.READ_MILLIS);
                 return;
             }
-            if (!call.replace(found, due)) return;
+            if (!replace(found, due, ours)) return;
             if (present != null) noteLeftOut(present, due);
             hold(due, found.at());
             storedLayout = Stamp.of(attendance.layout());
@@ -225,22 +211,16 @@ final class RollKeeper {
         abandoned = null;
     }
 
-    private void noteAwake(BooleanSupplier backed) {
-        Lease last = lease;
-        boolean unbroken = isWithinLease(awakeAt) || backed.getAsBoolean() || (last != null && last.lasts());
-        awakeAt = unbroken ? Moment.now(fibers) : null;
-    }
-
-    /**
-     * A roll that fails, under two of its keys, must not stop every search, and no other cluster starts without it either. That does not hold for a
-     * node that was paused, and a store that has only just returned must not pass for one in which the roll fails alone.
-     */
-    private void excuseIfOnlyTheRollFails(Predicate<Roll> ours) {
-        if (awakeAt == null || !call.reachesAnotherKey()) return;
-        Roll present = call.peek();
-        Moment sentAt = Moment.now(fibers);
-        if ((present == null || ours.test(present)) && call.reachesAnotherKey() && isWithinLease(awakeAt))
-            excusedAt = sentAt;
+    /** A store that takes no writes must not stop searches. No other cluster can start while the roll stays unmarked. */
+    private boolean replace(StoredRoll.Found found, Roll due, Predicate<Roll> ours) {
+        CompletableFuture<Boolean> write = fibers.supply(() -> call.replace(found, due));
+        while (!fibers.waitFor(write, RollCall.READ_MILLIS)) {
+            StoredRoll.Found again = call.read();
+            Roll present = again.roll();
+            if (present != null && present.challenge() == 0 && present.epoch() <= due.epoch() && ours.test(present))
+                excusedAt = again.at();
+        }
+        return fibers.await(write);
     }
 
     private static boolean isWithinLease(@Nullable Moment moment) {
@@ -250,7 +230,6 @@ final class RollKeeper {
     /** Returns once that roll's cluster has taken this node in, or has stopped and its nodes have lost their names. */
     private void giveWayTo(Roll theirs, Predicate<Roll> ours) {
         lease = null;
-        awakeAt = null;
         excusedAt = null;
         call.incumbent().setOutsider(true);
         LOG.error(

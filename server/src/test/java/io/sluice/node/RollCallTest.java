@@ -36,7 +36,6 @@ final class RollCallTest {
     private final SimBucket objects = new SimBucket();
     private final SimStore.Faults faults = new SimStore.Faults();
     private boolean running = true;
-    private boolean backed;
     private Kept old;
 
     private record Kept(RollKeeper keeper, Incumbent incumbent) {}
@@ -88,7 +87,7 @@ final class RollCallTest {
     private Kept keep(Registration self, Supplier<Attendance> office) {
         RollCall roll = open();
         RollKeeper keeper = new RollKeeper(roll, self);
-        roll.fibers().start(() -> keeper.keep(office, () -> backed));
+        roll.fibers().start(() -> keeper.keep(office));
         return new Kept(keeper, roll.incumbent());
     }
 
@@ -99,7 +98,7 @@ final class RollCallTest {
         CompletableFuture<List<Roll.Entry>> rivals = roll.fibers().supply(() -> keeper.rivals(usedDisk, Map::of));
         world.runUntil(rivals::isDone, 10_000);
         assertThat(rivals).isCompletedWithValue(List.of());
-        roll.fibers().start(() -> keeper.keep(office, () -> backed));
+        roll.fibers().start(() -> keeper.keep(office));
         return new Kept(keeper, roll.incumbent());
     }
 
@@ -313,7 +312,7 @@ final class RollCallTest {
         assertThat(rivals).isCompletedWithValue(List.of());
         assertThat(keeper.survivors()).containsEntry("new", "new:1").containsEntry("third", "third:1");
 
-        roll.fibers().start(() -> keeper.keep(() -> alone(again, 2, true), () -> false));
+        roll.fibers().start(() -> keeper.keep(() -> alone(again, 2, true)));
         assertThat(world.runUntil(() -> keeper.holdsRoll(2), 1_000)).isTrue();
         assertThat(world.runUntil(keeper::knowsEveryMember, Standing.NAME_KEPT_MILLIS))
                 .isFalse();
@@ -350,11 +349,13 @@ final class RollCallTest {
 
     @Test
     void aControllerThatIsOnlyExcusedVouchesForNobody() {
-        faults.refused = StoredRoll.KEYS::contains;
-        world.runFor(RollKeeper.LEASE_MILLIS);
-        assertThat(world.runUntil(old.keeper()::knowsEveryMember, 60_000)).isFalse();
-        faults.refused = _ -> false;
-        assertThat(world.runUntil(old.keeper()::knowsEveryMember, 10_000)).isTrue();
+        running = false;
+        faults.unwritable = StoredRoll.KEYS::contains;
+        RollKeeper next = keep(OLD, () -> alone(OLD, 2, true)).keeper();
+        assertThat(world.runUntil(() -> next.holdsRoll(2), 3_000)).isTrue();
+        assertThat(world.runUntil(next::knowsEveryMember, 60_000)).isFalse();
+        faults.unwritable = _ -> false;
+        assertThat(world.runUntil(next::knowsEveryMember, 10_000)).isTrue();
     }
 
     private void failKey(String key) {
@@ -366,10 +367,7 @@ final class RollCallTest {
     @FieldSource("io.sluice.format.StoredRoll#KEYS")
     void oneSideOfAPartitionStaysInOfficeWhileAKeyFails(String key) {
         failKey(key);
-        backed = true;
         Kept other = keep(NEW, () -> alone(NEW, 2, true));
-        world.runFor(200);
-        backed = false;
         world.runFor(60_000);
         assertThat(other.incumbent().isOutsider(Map::of)).isTrue();
         assertThat(other.keeper().holdsRoll(2)).isFalse();
@@ -411,30 +409,38 @@ final class RollCallTest {
     }
 
     @Test
-    void aRollThatFailsAloneIsExcusedOnlyForASuccessorThatWasBacked() {
+    void aStoreThatTakesNoWritesEndsNoLeaseOfTheSameCluster() {
         running = false;
-        faults.refused = StoredRoll.KEYS::contains;
-        backed = true;
-        Kept successor = keep(NEW, () -> alone(NEW, 2, true));
-        world.runFor(200);
-        backed = false;
+        faults.unwritable = _ -> true;
+        Kept successor = keep(OLD, () -> alone(OLD, 2, true));
         Kept stranger = keep(NEW, () -> alone(NEW, 3, true));
         assertThat(world.runUntil(() -> successor.keeper().holdsRoll(2), 3_000)).isTrue();
-        assertThat(world.runUntil(() -> stranger.keeper().holdsRoll(3), 60_000)).isFalse();
+        assertThat(world.runUntil(
+                        () -> !successor.keeper().holdsRoll(2) || stranger.keeper().holdsRoll(3), 100_000))
+                .isFalse();
+    }
+
+    /** The roll may work for the other side of a partition, whose controller then drops these nodes. */
+    @Test
+    void aRollThatCannotBeReadEndsTheLease() {
+        faults.refused = StoredRoll.KEYS::contains;
+        assertThat(world.runUntil(() -> !old.keeper().holdsRoll(1), RollKeeper.LEASE_MILLIS))
+                .isTrue();
+        assertThat(world.runUntil(() -> old.keeper().holdsRoll(1), 60_000)).isFalse();
+        failKey(StoredRoll.KEYS.getFirst());
+        assertThat(world.runUntil(() -> old.keeper().holdsRoll(1), 3_000)).isTrue();
     }
 
     @Test
-    void aRollThatFailsAloneDoesNotEndTheLease() {
-        faults.refused = StoredRoll.KEYS::contains;
-        assertThat(world.runUntil(() -> !old.keeper().holdsRoll(1), 100_000)).isFalse();
-        faults.refused = _ -> true;
-        assertThat(world.runUntil(() -> !old.keeper().holdsRoll(1), RollKeeper.LEASE_MILLIS))
-                .isTrue();
-        world.runFor(20_000);
-        faults.refused = StoredRoll.KEYS::contains;
-        assertThat(world.runUntil(() -> old.keeper().holdsRoll(1), 5_000))
-                .as("after an outage")
-                .isTrue();
+    void aMarkThatCannotBeUndoneEndsTheLease() {
+        running = false;
+        RollCall stranger = open();
+        stranger.fibers().start(() -> stranger.replace(stranger.read(), stored().challenged(1)));
+        world.runFor(1_000);
+        faults.unwritable = _ -> true;
+        running = true;
+        world.runFor(RollKeeper.LEASE_MILLIS - 1_000);
+        assertThat(world.runUntil(() -> old.keeper().holdsRoll(1), 60_000)).isFalse();
     }
 
     @Test

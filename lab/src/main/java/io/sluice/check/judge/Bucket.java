@@ -126,7 +126,7 @@ final class Bucket {
                 || (object.key().endsWith("/borrowed") && !object.probesTheStore())
                 || object.key().startsWith("begun/")
                 || object.key().equals("catalog")
-                || object.key().matches("(second/|third/)?members");
+                || object.key().matches("members|roster|attendance");
     }
 
     private void store(Head head) {
