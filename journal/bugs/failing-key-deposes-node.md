@@ -6,7 +6,7 @@
 
 **Cause.** A stuck writer asks a peer to try the like under `probes/`, which a rule by prefix does not match. The peer's success counted against the writer, though the like worked there too.
 
-**Fix.** If it works on both, the node is blamed only for keys that a successor would not use: a writer's own, and a term's segments. That alone would leave a shard waiting for good on the one node for which its owner record fails. So such a takeover reports itself as failed, and the controller tries that shard elsewhere.
+**Fix.** If it works on both, the node is blamed only for keys that a successor would not use: a writer's own, and a term's segments. That alone would leave a shard waiting for good on the one node for which its owner record fails. So such a takeover reports itself as failed, and the controller tries that shard elsewhere. The first version did only that for `begun/` too. But that mark comes after the claim, so the next node had to seal the writer, with all its primaries. The takeover now forfeits the shard.
 
 **Cost.** A node for which only the catalog's key fails keeps its primaries, and their writes that add fields fail.
 

@@ -24,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that works in part shows in health, holds up only what it refuses, and moves primaries only if that helps. */
 final class PartialStoreIT {
@@ -80,18 +82,21 @@ final class PartialStoreIT {
         eventually(() -> assertThat(shop.write(primary, "true")).isEqualTo(term));
     }
 
-    @Test
-    void aNewShardLeavesANodeThatCannotClaimItAndTheOtherPrimariesStay() {
+    @ParameterizedTest
+    @ValueSource(strings = {"^begun/", "^shards/.*/owner"})
+    void aNewShardLeavesANodeThatCannotClaimItAndTheOtherPrimariesStay(String keys) {
         Shop shop = new Shop(cluster, 2);
         String primary = shop.primary();
         long term = shop.write(primary, "true");
-        cluster.storeFaults(
-                "{\"clients\": [\"%s\"], \"methods\": [\"PUT\"], \"keyPattern\": \"^begun/\", \"errorRate\": 1}"
-                        .formatted(primary));
-        cluster.createIndex("later", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 2}}");
+        cluster.storeFaults("""
+                {"clients": ["%s"], "methods": ["PUT"], "keyPattern": "%s", "errorRate": 1}""".formatted(primary, keys));
+        cluster.call("PUT", "/later", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 2}}")
+                .ok();
         cluster.call("PUT", "/later/_doc/1", "{}").ok();
         assertThat(cluster.primaryOf("later", 0)).isNotEqualTo(primary);
         assertThat(shop.write(primary, "true")).isEqualTo(term);
+        cluster.storeFaults("{}");
+        cluster.awaitGreen();
     }
 
     @Test

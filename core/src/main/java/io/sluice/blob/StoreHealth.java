@@ -124,8 +124,7 @@ public final class StoreHealth {
 
     /** Whether a write of that key keeps failing, though this node can write the like. */
     public boolean failsAlone(String key) {
-        return troubles.stream()
-                .anyMatch(trouble -> trouble.errand().key().equals(key) && trouble.isOnlyThisKey());
+        return troubles.stream().anyMatch(trouble -> trouble.errand().key().equals(key) && trouble.isOnlyThisKey());
     }
 
     /** A running total. */

@@ -1,6 +1,5 @@
 package io.sluice.replication;
 
-import io.sluice.blob.StoreHealth;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Keys;
@@ -117,14 +116,10 @@ final class PrimaryRole implements Takeover.Order {
 
     NodeStatus.PrimaryStatus status() {
         if (tenure != null) return tenure.status();
-        NodeStatus.PrimaryState shown = cannotClaim() ? NodeStatus.PrimaryState.FAILED : state;
-        return new NodeStatus.PrimaryStatus(shard, shown, highestTerm, CheckpointId.NONE, 0);
-    }
-
-    /** The store may fail those keys for this node only, so another should try. This one keeps its other primaries. */
-    private boolean cannotClaim() {
-        StoreHealth store = node.bucket().health();
-        return store.failsAlone(Keys.owner(shard)) || store.failsAlone(Keys.begun(shard));
+        // That write is followed to its end. The store may fail it for this node only, so another should try meanwhile.
+        boolean cannotClaim = node.bucket().health().failsAlone(Keys.owner(shard));
+        return new NodeStatus.PrimaryStatus(
+                shard, cannotClaim ? NodeStatus.PrimaryState.FAILED : state, highestTerm, CheckpointId.NONE, 0);
     }
 
     @Override
@@ -188,6 +183,7 @@ final class PrimaryRole implements Takeover.Order {
         Copy copy = copy();
         Manifest base;
         try {
+            if (owner.base().checkpoint() == null) takeover.markBegun(shard);
             base = copy.prepareForPromotion(owner.base().checkpoint(), () -> order() != null);
         } catch (RuntimeException e) {
             if (node.host().isDeleted(shard)) return false;

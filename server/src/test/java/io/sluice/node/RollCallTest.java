@@ -390,15 +390,14 @@ final class RollCallTest {
     @FieldSource("io.sluice.format.StoredRoll#KEYS")
     void aRestartedNodeIsNamedWhileAKeyFails(String key) {
         failKey(key);
-        aProcessOutlastsWhatItsPredecessorLastRead();
+        restartAndOutlast();
     }
 
     /** It has its coordinator, so nothing else would show the stranger's controller that it is at work. */
     @Test
     void aControllerWhoseRollAStrangerHasReplacedBeats() {
         world.runFor(20_000);
-        Roll theirs = new Roll(
-                2, 1, List.of(new Roll.Entry("new", "new:1", true, 2)), 0, 0, Orders.NONE);
+        Roll theirs = new Roll(2, 1, List.of(new Roll.Entry("new", "new:1", true, 2)), 0, 0, Orders.NONE);
         RollCall stranger = open();
         stranger.fibers().start(() -> stranger.replace(stranger.read(), theirs));
         Incumbent seen = consult(NEW, alone(NEW, 2, true).layout()).incumbent();
@@ -416,7 +415,9 @@ final class RollCallTest {
         Kept stranger = keep(NEW, () -> alone(NEW, 3, true));
         assertThat(world.runUntil(() -> successor.keeper().holdsRoll(2), 3_000)).isTrue();
         assertThat(world.runUntil(
-                        () -> !successor.keeper().holdsRoll(2) || stranger.keeper().holdsRoll(3), 100_000))
+                        () -> !successor.keeper().holdsRoll(2)
+                                || stranger.keeper().holdsRoll(3),
+                        100_000))
                 .isFalse();
     }
 
@@ -445,6 +446,10 @@ final class RollCallTest {
 
     @Test
     void aProcessOutlastsWhatItsPredecessorLastRead() {
+        restartAndOutlast();
+    }
+
+    private void restartAndOutlast() {
         Registration again = new Registration("old", "", "", "old:1", 3);
         RollCall roll = open();
         CompletableFuture<Void> newName = roll.fibers().run(() -> roll.outlastPredecessor(NEW));

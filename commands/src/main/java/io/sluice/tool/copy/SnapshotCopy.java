@@ -18,7 +18,6 @@ import io.sluice.snapshot.Snapshots;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
 import java.util.Collection;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;

@@ -90,6 +90,11 @@ public final class Takeover {
         this.buffer = new SlotBuffer(fibers, requests, memoryBytes / 2);
     }
 
+    /** It comes between a shard's claim and its first checkpoint. Throws if the store fails that one key. */
+    public void markBegun(ShardId shard) {
+        BegunMark.store(requests.givingUp((_, _) -> bucket.health().failsAlone(Keys.begun(shard))), shard);
+    }
+
     /** Throws {@link CancellationException} if the order falls. {@code writer} has a head already, or is the tombstone. */
     public Won claim(ShardId shard, Supplier<String> writer, Order order) {
         Stored<Owner> present = Stored.owner(requests, shard);
@@ -115,7 +120,6 @@ public final class Takeover {
                     next.encode(),
                     present == null ? BlobStore.Condition.ABSENT : present.unchanged())) {
                 case Requests.Outcome.Won won -> {
-                    if (order.needsItsData() && ending.base().checkpoint() == null) BegunMark.store(requests, shard);
                     return new Won(new Stored<>(next, won.etag()), recordsOf(shard, ending));
                 }
                 case Requests.Outcome.Lost lost -> present = Stored.of(lost.stored(), Owner::decode);

@@ -16,9 +16,9 @@ import io.sluice.write.FakeCatalog;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** A node's real control side and transport, with TLS, over a {@link FakeReplication}. */
 final class DrillNode implements AutoCloseable {
@@ -63,7 +63,14 @@ final class DrillNode implements AutoCloseable {
                 nodes * PlannedCluster.CAP_PER_NODE,
                 Duration.ofSeconds(60),
                 site.security());
-        cluster = new ClusterNode(settings, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2), transport, addresses, site.catalog(), this::status, _ -> {});
+        cluster = new ClusterNode(
+                settings,
+                ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2),
+                transport,
+                addresses,
+                site.catalog(),
+                this::status,
+                _ -> {});
         cluster.onChange(layout -> assigned = layout.shards().entrySet().stream()
                 .filter(shard -> name.equals(shard.getValue().primary())
                         || shard.getValue().replicas().contains(name))
