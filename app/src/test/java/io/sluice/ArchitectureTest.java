@@ -37,6 +37,7 @@ final class ArchitectureTest {
             entry("format", "blob shard"),
             entry("catalog", "blob format runtime shard transport"),
             entry("cluster", "catalog transport"),
+            entry("roll", "blob format runtime"),
             entry("probe", "blob cluster format runtime transport"),
             entry("control", "catalog cluster coordinator security transport"),
             entry("coordinator", "cluster security transport"),
@@ -54,7 +55,7 @@ final class ArchitectureTest {
             entry("teststore", "blob security"),
             entry("launch", "security"),
             entry("client", "launch security"),
-            entry("tool", "client blob catalog format launch runtime security shard snapshot"),
+            entry("tool", "client blob catalog format launch roll runtime security shard snapshot"),
             entry("bench", "blob client launch security write"),
             // The checker must not share a mistake with what it checks.
             entry("check", "launch security"));

@@ -2,6 +2,7 @@ package io.sluice.format;
 
 import io.sluice.id.ShardId;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,6 +18,9 @@ public final class Keys {
     public static final String BEGUN = "begun/";
     public static final String PROBES = "probes/";
     public static final String RACE_MARKERS = PROBES + "racing-";
+
+    /** The copies of the {@link Roll}. Their names have nothing in common, since stores throttle by prefix and have rules by name. */
+    public static final List<String> ROLL = List.of("members", "roster", "attendance");
 
     private static final String PIN_LIST = ".pins";
 

@@ -1,9 +1,11 @@
 package io.sluice.format;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,24 @@ import org.jspecify.annotations.Nullable;
 public record Roll(long epoch, long version, List<Entry> entries, long challenge, long beat, Orders orders) {
     /** A node. Its incarnation is the run of its process that answers the controller, or 0 if none does. */
     public record Entry(String name, String address, boolean alive, long incarnation) {}
+
+    /** What one of its keys holds. A missing or damaged copy has no roll. */
+    public record Version(long serial, @Nullable Roll roll) {
+        public static final Version NONE = new Version(0, null);
+
+        public byte[] encode() {
+            return Envelope.ROLL.wrap(out -> Objects.requireNonNull(roll).writeTo(out.fixedLong(serial)));
+        }
+
+        public static Version decode(byte[] bytes) {
+            try {
+                Decoder in = Envelope.ROLL.unwrap(bytes);
+                return new Version(in.fixedLong(), readFrom(in));
+            } catch (CorruptDataException _) {
+                return NONE;
+            }
+        }
+    }
 
     public @Nullable Entry entry(String name) {
         return entries.stream()
@@ -43,7 +63,7 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
         return new Roll(epoch, version, entries, number, beat, orders);
     }
 
-    void writeTo(Encoder out) {
+    private void writeTo(Encoder out) {
         orders.writeTo(out.number(epoch)
                 .number(version)
                 .list(
@@ -56,7 +76,7 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                 .fixedLong(beat));
     }
 
-    static Roll readFrom(Decoder in) {
+    private static Roll readFrom(Decoder in) {
         return new Roll(
                 in.number(),
                 in.number(),

@@ -6,7 +6,6 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.Priority;
 import io.sluice.error.Failures;
 import io.sluice.format.Keys;
-import io.sluice.format.StoredRoll;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -98,7 +97,7 @@ public record MeteredStore(BlobStore store, Priority priority, MeterRegistry met
     private static String kind(String key) {
         Keys.WriterKey ofWriter = Keys.parseWriterKey(key);
         if (ofWriter != null) return label(ofWriter.kind());
-        if (StoredRoll.KEYS.contains(key)) return "members";
+        if (Keys.ROLL.contains(key)) return "members";
         if (key.startsWith(Keys.BEGUN)) return "owner";
         if (!key.startsWith(Keys.SHARDS)) return key.equals(Keys.CATALOG) ? "catalog" : "probe";
         return Keys.parseSegmentKey(key) == null ? "owner" : "segment";

@@ -7,7 +7,7 @@ import io.sluice.cluster.Stamp;
 import io.sluice.control.Attendance;
 import io.sluice.format.Orders;
 import io.sluice.format.Roll;
-import io.sluice.format.StoredRoll;
+import io.sluice.roll.StoredRoll;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import java.util.HashSet;

@@ -7,9 +7,9 @@ import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.control.Attendance;
+import io.sluice.format.Keys;
 import io.sluice.format.Orders;
 import io.sluice.format.Roll;
-import io.sluice.format.StoredRoll;
 import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
@@ -104,9 +104,9 @@ final class RollCallTest {
 
     /** The newest copy, so that even a change that is half made shows. */
     private Roll stored() {
-        return StoredRoll.KEYS.stream()
-                .map(key -> StoredRoll.Version.decode(objects.objects().get(key).bytes()))
-                .max(Comparator.comparingLong(StoredRoll.Version::serial))
+        return Keys.ROLL.stream()
+                .map(key -> Roll.Version.decode(objects.objects().get(key).bytes()))
+                .max(Comparator.comparingLong(Roll.Version::serial))
                 .orElseThrow()
                 .roll();
     }
@@ -350,7 +350,7 @@ final class RollCallTest {
     @Test
     void aControllerThatIsOnlyExcusedVouchesForNobody() {
         running = false;
-        faults.unwritable = StoredRoll.KEYS::contains;
+        faults.unwritable = Keys.ROLL::contains;
         RollKeeper next = keep(OLD, () -> alone(OLD, 2, true)).keeper();
         assertThat(world.runUntil(() -> next.holdsRoll(2), 3_000)).isTrue();
         assertThat(world.runUntil(next::knowsEveryMember, 60_000)).isFalse();
@@ -364,7 +364,7 @@ final class RollCallTest {
     }
 
     @ParameterizedTest
-    @FieldSource("io.sluice.format.StoredRoll#KEYS")
+    @FieldSource("io.sluice.format.Keys#ROLL")
     void oneSideOfAPartitionStaysInOfficeWhileAKeyFails(String key) {
         failKey(key);
         Kept other = keep(NEW, () -> alone(NEW, 2, true));
@@ -376,7 +376,7 @@ final class RollCallTest {
     }
 
     @ParameterizedTest
-    @FieldSource("io.sluice.format.StoredRoll#KEYS")
+    @FieldSource("io.sluice.format.Keys#ROLL")
     void aControllerWhoseLeaseHasLapsedRegainsItWhileAKeyFails(String key) {
         failKey(key);
         running = false;
@@ -387,7 +387,7 @@ final class RollCallTest {
     }
 
     @ParameterizedTest
-    @FieldSource("io.sluice.format.StoredRoll#KEYS")
+    @FieldSource("io.sluice.format.Keys#ROLL")
     void aRestartedNodeIsNamedWhileAKeyFails(String key) {
         failKey(key);
         restartAndOutlast();
@@ -424,11 +424,11 @@ final class RollCallTest {
     /** The roll may work for the other side of a partition, whose controller then drops these nodes. */
     @Test
     void aRollThatCannotBeReadEndsTheLease() {
-        faults.refused = StoredRoll.KEYS::contains;
+        faults.refused = Keys.ROLL::contains;
         assertThat(world.runUntil(() -> !old.keeper().holdsRoll(1), RollKeeper.LEASE_MILLIS))
                 .isTrue();
         assertThat(world.runUntil(() -> old.keeper().holdsRoll(1), 60_000)).isFalse();
-        failKey(StoredRoll.KEYS.getFirst());
+        failKey(Keys.ROLL.getFirst());
         assertThat(world.runUntil(() -> old.keeper().holdsRoll(1), 3_000)).isTrue();
     }
 

@@ -21,7 +21,6 @@ import io.sluice.format.Orders;
 import io.sluice.format.Pointer;
 import io.sluice.format.Roll;
 import io.sluice.format.StoredFile;
-import io.sluice.format.StoredRoll;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.sim.InstantStore;
@@ -108,15 +107,15 @@ final class SnapshotCopyTest {
     @Test
     void aRunningClusterIsNoticedThoughItHasRetiredNothing() {
         backup.keys().forEach(backup::remove);
-        byte[] roll = new StoredRoll.Version(1, new Roll(1, 1, List.of(), 0, 0, Orders.NONE)).encode();
-        StoredRoll.KEYS.forEach(key -> backup.set(key, roll));
+        byte[] roll = new Roll.Version(1, new Roll(1, 1, List.of(), 0, 0, Orders.NONE)).encode();
+        Keys.ROLL.forEach(key -> backup.set(key, roll));
         // As a controller does, it undoes any mark on its roll.
         backup.fault = (verb, key) -> {
-            if (verb == Errand.Verb.GET && StoredRoll.KEYS.contains(key)) backup.set(key, roll);
+            if (verb == Errand.Verb.GET && Keys.ROLL.contains(key)) backup.set(key, roll);
             return null;
         };
         assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining("a cluster is running");
-        assertThat(backup.keys()).containsExactlyInAnyOrderElementsOf(StoredRoll.KEYS);
+        assertThat(backup.keys()).containsExactlyInAnyOrderElementsOf(Keys.ROLL);
     }
 
     @Test

@@ -10,7 +10,6 @@ import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Extent;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
-import io.sluice.format.StoredRoll;
 import io.sluice.runtime.Fibers;
 import io.sluice.snapshot.PinnedShard;
 import io.sluice.snapshot.SnapshotContent;
@@ -74,7 +73,7 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
     }
 
     private static boolean hasRoll(Collection<String> keys) {
-        return StoredRoll.KEYS.stream().anyMatch(keys::contains);
+        return Keys.ROLL.stream().anyMatch(keys::contains);
     }
 
     /** A mistake in the options shows here, and the store's own words do not say of which bucket. */
@@ -108,7 +107,7 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
                     || key.startsWith(Keys.SNAPSHOTS)
                     || key.startsWith(Keys.PROBES)
                     || key.equals(Keys.CATALOG)
-                    || StoredRoll.KEYS.contains(key)
+                    || Keys.ROLL.contains(key)
                     || (isOwner(key) && hasRoll && neverHadAPrimary(key));
             if (!copied) throw inUse("the object " + key);
         }

@@ -2,7 +2,7 @@ package io.sluice.tool.copy;
 
 import io.sluice.blob.Requests;
 import io.sluice.format.Roll;
-import io.sluice.format.StoredRoll;
+import io.sluice.roll.StoredRoll;
 import io.sluice.runtime.Fibers;
 
 /**

@@ -9,7 +9,6 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
-import io.sluice.format.StoredRoll;
 import io.sluice.id.ShardId;
 import io.sluice.snapshot.Borrowed;
 import io.sluice.snapshot.PinList;
@@ -177,7 +176,7 @@ final class BucketCheck {
     }
 
     private static boolean isPermanent(String key) {
-        return StoredRoll.KEYS.contains(key)
+        return Keys.ROLL.contains(key)
                 || key.matches("catalog|probe|begun/[^/]+|shards/[^/]+/(owner|borrowed)|writers/[^/]+/head");
     }
 

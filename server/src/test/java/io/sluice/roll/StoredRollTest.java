@@ -1,4 +1,4 @@
-package io.sluice.format;
+package io.sluice.roll;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,6 +6,9 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.format.Orders;
+import io.sluice.format.Roll;
 import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
@@ -51,7 +54,7 @@ final class StoredRollTest {
     }
 
     private void fail(int key) {
-        faults.refused = StoredRoll.KEYS.get(key)::equals;
+        faults.refused = Keys.ROLL.get(key)::equals;
         faults.unwritable = faults.refused;
     }
 
@@ -68,7 +71,7 @@ final class StoredRollTest {
     @Test
     void aHalfMadeChangeThatWasReadStays() {
         write(1);
-        faults.unwritable = key -> !key.equals(StoredRoll.KEYS.getFirst());
+        faults.unwritable = key -> !key.equals(Keys.ROLL.getFirst());
         var _ = start((stored, requests) -> {
             long until = world.now() + 1_000;
             return stored.replace(requests.onlyWhile(() -> world.now() < until), stored.read(requests), roll(2));
@@ -84,8 +87,8 @@ final class StoredRollTest {
     @Test
     void oneWholeCopyIsEnough() {
         write(7);
-        objects.objects().remove(StoredRoll.KEYS.get(0));
-        objects.objects().put(StoredRoll.KEYS.get(1), new BlobStore.Blob(new byte[9], "damaged"));
+        objects.objects().remove(Keys.ROLL.get(0));
+        objects.objects().put(Keys.ROLL.get(1), new BlobStore.Blob(new byte[9], "damaged"));
         assertThat(read()).isEqualTo(7);
     }
 

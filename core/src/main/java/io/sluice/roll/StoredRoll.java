@@ -1,9 +1,10 @@
-package io.sluice.format;
+package io.sluice.roll;
 
-import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.format.Roll;
+import io.sluice.format.Roll.Version;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -31,31 +31,10 @@ import org.slf4j.LoggerFactory;
 public final class StoredRoll {
     private static final Logger LOG = LoggerFactory.getLogger(StoredRoll.class);
 
-    /** Their names have nothing in common, since stores throttle by prefix and have rules by name. */
-    public static final List<String> KEYS = List.of("members", "roster", "attendance");
-
     private static final int MAJORITY = 2;
 
     /** A key that takes longer is not waited for, if the others can do without it. */
     private static final long SLOW_MILLIS = 250;
-
-    /** What one key holds. A missing or damaged copy has no roll. */
-    public record Version(long serial, @Nullable Roll roll) {
-        static final Version NONE = new Version(0, null);
-
-        public byte[] encode() {
-            return Envelope.ROLL.wrap(out -> Objects.requireNonNull(roll).writeTo(out.fixedLong(serial)));
-        }
-
-        public static Version decode(byte[] bytes) {
-            try {
-                Decoder in = Envelope.ROLL.unwrap(bytes);
-                return new Version(in.fixedLong(), Roll.readFrom(in));
-            } catch (CorruptDataException _) {
-                return NONE;
-            }
-        }
-    }
 
     private record Copy(String key, Version version, BlobStore.Condition unchanged, Moment sentAt) {
         static Copy of(String key, BlobStore.Blob blob, Moment sentAt) {
@@ -90,7 +69,7 @@ public final class StoredRoll {
     private final Fibers fibers;
 
     /** A read begins with the two that served the last, so a key that fails delays it only once. */
-    private List<String> preferred = KEYS;
+    private List<String> preferred = Keys.ROLL;
 
     private final Set<String> failing = new HashSet<>();
 
@@ -103,7 +82,7 @@ public final class StoredRoll {
             List<Copy> copies = readEnough(requests);
             List<Copy> agreeing = agreeing(copies);
             if (!agreeing.isEmpty()) {
-                preferred = Stream.concat(agreeing.stream().map(Copy::key), KEYS.stream())
+                preferred = Stream.concat(agreeing.stream().map(Copy::key), Keys.ROLL.stream())
                         .distinct()
                         .toList();
                 return new Found(agreeing.getFirst().version(), agreeing);
@@ -172,7 +151,7 @@ public final class StoredRoll {
         CompletableFuture<Void> over = new CompletableFuture<>();
         Requests untilOver = requests.onlyWhile(() -> !over.isDone());
         Map<String, CompletableFuture<Boolean>> byKey = new LinkedHashMap<>();
-        for (String key : KEYS) {
+        for (String key : Keys.ROLL) {
             Supplier<Copy> present = () -> known.stream()
                     .filter(copy -> copy.key().equals(key))
                     .findFirst()
