@@ -8,7 +8,7 @@
 
 **Fix.** Both start when the work is done, and a lease also covers the page's timeout. Starting the hold later is not enough, since a fast node's runs out while the slowest searches: its fetch now uses the copy's current view, if that is the same checkpoint. `Answers.to` reports every failure through its future.
 
-**What remains.** If a node answers over 3 s before the slowest, and its shard publishes meanwhile, the search is still made once more. Holding every searched checkpoint for a whole timeout would pin memory that nothing counts. A point in time's keep-alive still runs from the start of each search.
+Two cases were fixed later: [a shard that publishes while the search waits](slow-search-ran-twice.md), and [points in time](point-in-time-expires-under-search.md).
 
 **Cost.** None.
 

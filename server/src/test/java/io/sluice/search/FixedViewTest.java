@@ -165,6 +165,16 @@ class FixedViewTest {
         assertThat(client.search("", body).path("aggregations")).isEqualTo(before);
     }
 
+    @Test
+    void anEmptyListOfIndicesNamesNoneBesideAPointInTime() {
+        String body = "\n{'pit':{'id':" + openPointInTime() + "}}\n";
+        JsonNode answers = client.request("msearch", "", "{'index':[]}" + body + "{'index':['items']}" + body);
+        assertThat(answers.path("responses")
+                        .valueStream()
+                        .map(answer -> answer.path("status").asInt()))
+                .containsExactly(200, 400);
+    }
+
     private JsonNode openPointInTime() {
         return client.request("create_pit", "index=items&keep_alive=1m", "").path("pit_id");
     }

@@ -20,6 +20,7 @@ public final class LaggingCatalog implements CatalogService {
     public final AtomicInteger refreshes = new AtomicInteger();
     public volatile long ageMillis;
     public volatile long unansweredMillis;
+    volatile Runnable onRead = () -> {};
     volatile RuntimeException failure;
     volatile Freshness reading = () -> ageMillis;
 
@@ -34,6 +35,7 @@ public final class LaggingCatalog implements CatalogService {
 
     @Override
     public Catalog current() {
+        onRead.run();
         if (failure != null) throw failure;
         return Objects.requireNonNullElse(heldBack, latest.current());
     }

@@ -9,7 +9,9 @@ import io.sluice.rest.RestResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -89,12 +91,15 @@ class SlowSearchTest {
         assertThat(isMadeAgain(coming)).isEqualTo(changed);
     }
 
-    @Test
-    void hitsThatWereFoundLongBeforeOthersAreFetchedWithoutASecondSearch() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hitsThatWereFoundLongBeforeOthersAreFetchedWithoutASecondSearch(boolean changed) throws InterruptedException {
         CompletableFuture<Void> end = new CompletableFuture<>();
         rig.node("b1").gate = action -> action.name().equals(QUERY) ? end : CompletableFuture.allOf();
         rig.node("b1").received.clear();
         CompletableFuture<RestResponse> coming = client.send("search", ONE_COPY_EACH, TWO_ROUNDS);
+        Thread.sleep(500);
+        publishIf(changed);
         Thread.sleep(4_000);
         end.complete(null);
         assertThat(SearchRig.ids(RigNode.leave(coming))).containsExactly("0", "1");
@@ -115,12 +120,39 @@ class SlowSearchTest {
     }
 
     @Test
+    void aPointInTimesKeepAliveRunsFromTheEndOfASearch() throws InterruptedException {
+        JsonNode id = client.request("create_pit", "keep_alive=4s&" + ONE_COPY_EACH, "")
+                .path("pit_id");
+        String body = "{'size':100,'sort':'price','pit':{'id':" + id + "}}";
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        rig.node("b1").gate = action -> action.name().equals(QUERY) ? end : CompletableFuture.allOf();
+        CompletableFuture<RestResponse> coming = client.send("search", "", body);
+        Thread.sleep(5_500);
+        end.complete(null);
+        assertThat(SearchRig.ids(RigNode.leave(coming))).containsExactly("0", "1");
+        Thread.sleep(500);
+        assertThat(SearchRig.ids(client.search("", body))).containsExactly("0", "1");
+        Thread.sleep(6_000);
+        assertFails(client.request("search", "", body), 404, "No search context");
+    }
+
+    @Test
     void aPageThatFailsBeforeAnyCallCanBeAskedForAgain() {
         JsonNode first = client.search("scroll=1m", "{'size':1,'sort':'price'}");
         client.catalog.failure = new IllegalStateException("no catalog");
         assertFails(client.request("scroll", idOf(first), ""), 500, "");
         client.catalog.failure = null;
         assertThat(SearchRig.ids(client.request("scroll", idOf(first), ""))).containsExactly("1");
+    }
+
+    @Test
+    void aNodeThatOnlyGathersCompilesAnalysisOnAThreadOfItsOwn() {
+        rig.catalog.replaceSettings("""
+                {"analysis": {"filter": {"s": {"type": "synonym", "synonyms": ["tv, telly"]}}}}""");
+        Set<String> readers = ConcurrentHashMap.newKeySet();
+        client.catalog.onRead = () -> readers.add(Thread.currentThread().getName());
+        client.search(ONE_COPY_EACH, "{'aggs':{'a':{'terms':{'field':'price'}}}}");
+        assertThat(readers).anyMatch(name -> name.startsWith("schema-compiler-"));
     }
 
     private static String idOf(JsonNode page) {

@@ -15,6 +15,7 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.Sources;
 import io.sluice.runtime.Moment;
 import io.sluice.search.SearchService;
+import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.gather.Preference;
 import io.sluice.search.gather.Search;
@@ -54,8 +55,13 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
 
     RetriedSearch of(SearchParameters parameters, SearchBody body, boolean countOnly) {
         AnswerStyle style = parameters.style(body.request(), countOnly);
-        return new RetriedSearch(
-                this, parameters, body, search -> service.answers().to(search, style));
+        SearchRequest.PointInTime pointInTime = body.request().pointInTime();
+        return new RetriedSearch(this, parameters, body, search -> {
+            CompletableFuture<Answer> answer = service.answers().to(search, style);
+            if (pointInTime != null)
+                answer.whenComplete((_, _) -> service.fixedViews().endSearch(pointInTime.id()));
+            return answer;
+        });
     }
 
     CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body, Moment started) {
@@ -103,7 +109,8 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
     private CompletableFuture<Search> inPointInTime(
             SearchParameters parameters, SearchBody body, SearchRequest.PointInTime pointInTime, Moment started) {
         for (String name : List.of("index", "routing", "preference", "max_staleness")) {
-            if (parameters.request().has(name))
+            // The high-level Java client sends an empty list of indices.
+            if (!parameters.request().param(name, "").isEmpty())
                 throw SluiceException.invalid(
                         "[" + (name.equals("index") ? "indices" : name) + "] cannot be used with point in time");
         }
@@ -117,19 +124,24 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                         SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()),
                         parameters.timeout(body.request()))
                 .thenApply(pinned -> {
-                    pinned.shards().stream()
-                            .map(shard -> shard.index().uuid())
-                            .distinct()
-                            .forEach(uuid -> requireWindow(
-                                    body.request(), resolver.cached().byUuid(uuid)));
-                    return search(
-                            parameters,
-                            body,
-                            pinned.shards(),
-                            Preference.DEFAULT,
-                            Task.ANY_AGE,
-                            pinned.lease(),
-                            started);
+                    try {
+                        pinned.shards().stream()
+                                .map(shard -> shard.index().uuid())
+                                .distinct()
+                                .forEach(uuid -> requireWindow(
+                                        body.request(), resolver.cached().byUuid(uuid)));
+                        return search(
+                                parameters,
+                                body,
+                                pinned.shards(),
+                                Preference.DEFAULT,
+                                Task.ANY_AGE,
+                                pinned.lease(),
+                                started);
+                    } catch (RuntimeException refused) {
+                        service.fixedViews().endSearch(pointInTime.id());
+                        throw refused;
+                    }
                 });
     }
 

@@ -46,7 +46,7 @@ public final class Answers {
         Catalog resolvedBy = catalog.current();
         CompletableFuture<Gathered> found =
                 Cancellable.then(gatherer.gather(search), parts -> Renewal.of(search, parts, gatherer));
-        return Cancellable.then(found, gathered -> {
+        return Cancellable.then(Cancellable.then(found, this::withSchemasCompiled), gathered -> {
             Freshness catalogAge = renewed(readAt, resolvedBy, search);
             Supplier<Answer> made = () -> new Answer(search, gathered, style, schemasOf(gathered), catalogAge, null);
             if (lacksAMappingOf(gathered))
@@ -56,6 +56,14 @@ public final class Answers {
                     ? CompletableFuture.completedFuture(answer)
                     : costly.submit(_ -> answer, () -> {});
         });
+    }
+
+    /** This node may hold none of the shards, and so have compiled nothing. */
+    private CompletableFuture<Gathered> withSchemasCompiled(Gathered gathered) {
+        if (gathered.aggregations().isEmpty()) return CompletableFuture.completedFuture(gathered);
+        return schemas.prepare(
+                        gathered.sources(), source -> source.shard().index().uuid())
+                .thenApply(_ -> gathered);
     }
 
     /** A slow search outlasts the reading of the catalog that it began with. A later one will do if its indices have the same names. */

@@ -84,7 +84,7 @@ final class Attempt implements Peers.Listener {
         Cancellable.cancelWhenDone(purpose.until(), result);
         reply.whenComplete((said, failure) -> {
             if (result.isDone()) return;
-            if (failure == null) replied(said, round.pace());
+            if (failure == null) replied(said, query, round.pace());
             else broke(Failures.unwrap(failure), round);
         });
         if (!patient) fanOut.practise(peer, targets, query);
@@ -96,7 +96,7 @@ final class Attempt implements Peers.Listener {
         return patient ? SearchHost.ANY_WAIT : longestWaitNanos;
     }
 
-    private void replied(Reply reply, Pace pace) {
+    private void replied(Reply reply, NodeQuery query, Pace pace) {
         long now = peers.now();
         peer.expectWait(search.task().wide(), reply.quote().usualNanos(), now);
         if (reply.answer() == null) {
@@ -110,7 +110,7 @@ final class Attempt implements Peers.Listener {
         // Waiting for a token says nothing about other calls.
         if (!patient) peers.onSearchTook(search.task().wide(), now - sentNanos);
         pace.answered(now - sentNanos);
-        answered(reply.answer());
+        answered(reply.answer(), query);
     }
 
     /** For a node that gives no quote, since another has answered in its place. */
@@ -120,7 +120,7 @@ final class Attempt implements Peers.Listener {
         peer.expectWait(search.task().wide(), Math.max(before + Quote.NOTICEABLE_NANOS, now - sentNanos), now);
     }
 
-    private void answered(NodeAnswer answer) {
+    private void answered(NodeAnswer answer, NodeQuery query) {
         try {
             search.memory().add(answer.findings().memoryBytes());
         } catch (SluiceException noRoom) {
@@ -137,7 +137,9 @@ final class Attempt implements Peers.Listener {
             refusals.put(served.rank(), Refusal.stale(served.rank(), served.checkpoint(), age, limit));
             usable = false;
         }
-        List<Part> own = usable ? List.of(new Part.Answered(peer, answer, sent)) : List.of();
+        Part.Answered part = new Part.Answered(peer, answer, sent);
+        if (usable) fanOut.onAnswered(part, query.share());
+        List<Part> own = usable ? List.of(part) : List.of();
         if (refusals.isEmpty()) {
             result.complete(own);
             return;

@@ -23,6 +23,7 @@ final class FanOut {
     private final long seed;
     private final long deadlineNanos;
     private final Queries queries;
+    private final FetchHolds holds;
     private final CompletableFuture<List<Part>> outcome = new CompletableFuture<>();
 
     /** Set before any call is sent. A call that stands in for another is judged as one of these. */
@@ -50,6 +51,7 @@ final class FanOut {
         this.seed = chooser.seedFor(search);
         this.deadlineNanos = deadlineNanos;
         this.queries = queries;
+        this.holds = new FetchHolds(search, outcome);
     }
 
     /** Fails for a request that no copy could take, or for a shard that must not be missing. Then it cancels the other calls. */
@@ -122,6 +124,11 @@ final class FanOut {
     void practise(Peer asked, List<Target> targets, NodeQuery query) {
         Peer understudy = chooser.understudyOf(asked, targets, search);
         if (understudy != null) PracticeCall.send(peers, understudy, query, deadlineNanos);
+    }
+
+    void onAnswered(Part.Answered part, NodeQuery.Share share) {
+        boolean fetchesLater = share == NodeQuery.Share.FETCH_BEST || share == NodeQuery.Share.FETCH_LATER;
+        if (fetchesLater && search.task().lease() == null) holds.keep(part);
     }
 
     void fail(Throwable failure) {

@@ -50,6 +50,7 @@ public final class FixedViews {
     private static final Transport.Action NEXT_PAGE = action("next-page");
     private static final Transport.Action RELEASE_SECOND = action("release-second");
     private static final Transport.Action SHARDS = action("shards");
+    private static final Transport.Action SEARCHED = action("searched");
     private static final Transport.Action CLOSE = action("close");
     private static final Transport.Action LIST = action("list");
 
@@ -91,8 +92,10 @@ public final class FixedViews {
         handleAtOnce(SHARDS, (in, out) -> {
             OpenView view = find(in.string(), Kind.POINT_IN_TIME);
             out.list(view.shards, ShardRef::writeTo)
-                    .number(view.renew(in.number()).keepAliveMillis());
+                    .number(view.beginSearch(in.number(), Duration.ofMillis(in.number()))
+                            .keepAliveMillis());
         });
+        handleAtOnce(SEARCHED, (in, _) -> find(in.string(), Kind.POINT_IN_TIME).endSearch());
         handleAtOnce(CLOSE, (in, out) -> out.flag(closeHere(in.string(), in.choice(Kind.values()))));
         handleAtOnce(LIST, (in, out) -> {
             Kind kind = in.choice(Kind.values());
@@ -201,17 +204,30 @@ public final class FixedViews {
                 .thenApply(_ -> page);
     }
 
+    /** Begins a search, for which {@link #endSearch} must follow. */
     public CompletableFuture<PinnedShards> shardsOf(String pointInTime, long keepAliveMillis, Duration timeout) {
         return callHome(
                         pointInTime,
                         Kind.POINT_IN_TIME,
                         SHARDS,
-                        new Encoder().string(pointInTime).number(keepAliveMillis),
+                        new Encoder()
+                                .string(pointInTime)
+                                .number(keepAliveMillis)
+                                .number(Math.clamp(timeout.toMillis(), 0, LONGEST_PAGE_MILLIS)),
                         timeout)
                 .thenApply(reply -> {
                     Decoder in = new Decoder(reply);
                     return new PinnedShards(in.list(ShardRef::readFrom), new Task.Lease(pointInTime, in.number()));
                 });
+    }
+
+    /** Starts the keep-alive again. If this call is lost, that happens when the search would have timed out. */
+    public void endSearch(String pointInTime) {
+        var _ = transport.call(
+                ViewId.parse(pointInTime, Kind.POINT_IN_TIME).home(),
+                SEARCHED,
+                new Encoder().string(pointInTime).toBytes(),
+                CALL_TIMEOUT);
     }
 
     /** The id that all of a scroll's pages have in common, or a point in time's own. */

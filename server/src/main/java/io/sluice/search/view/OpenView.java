@@ -36,6 +36,10 @@ final class OpenView {
     private long keepAliveMillis;
     private long expiresNanos;
     private boolean paging;
+    /** Those in a point in time that have not said that they are over. One whose node has died never will. */
+    private int searches;
+
+    private long searchesTimeOutNanos;
 
     OpenView(String id, String owner, FixedViews.Kind kind, Answer first, long keepAliveMillis) {
         this.id = id;
@@ -72,11 +76,30 @@ final class OpenView {
     }
 
     synchronized boolean expired() {
-        return !paging && System.nanoTime() - expiresNanos >= 0;
+        return !paging && !isSearched() && System.nanoTime() - expiresNanos >= 0;
+    }
+
+    private boolean isSearched() {
+        return searches > 0
+                && System.nanoTime() - searchesTimeOutNanos < TimeUnit.MILLISECONDS.toNanos(keepAliveMillis);
+    }
+
+    /** A point in time does not expire under a search. Returns the lease for the shards' nodes. */
+    synchronized Task.Lease beginSearch(long newKeepAliveMillis, Duration searchTimeout) {
+        long timeOutNanos = System.nanoTime() + searchTimeout.toNanos();
+        if (!isSearched()) searches = 0;
+        if (searches++ == 0 || timeOutNanos - searchesTimeOutNanos > 0) searchesTimeOutNanos = timeOutNanos;
+        renew(newKeepAliveMillis);
+        return FixedViews.lease(id, keepAliveMillis, searchTimeout);
+    }
+
+    synchronized void endSearch() {
+        searches = Math.max(0, searches - 1);
+        renew(FixedViews.SAME_KEEP_ALIVE);
     }
 
     /** Starts the keep-alive again, with a new length unless that is negative. Returns the lease for the shards' nodes. */
-    synchronized Task.Lease renew(long newKeepAliveMillis) {
+    private synchronized Task.Lease renew(long newKeepAliveMillis) {
         // Others may share a point in time, so one search cannot shorten its life.
         long least = kind == FixedViews.Kind.POINT_IN_TIME ? keepAliveMillis : 0;
         if (newKeepAliveMillis >= least) keepAliveMillis = newKeepAliveMillis;

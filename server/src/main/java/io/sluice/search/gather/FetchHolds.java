@@ -1,0 +1,62 @@
+package io.sluice.search.gather;
+
+import io.sluice.capacity.Cancellable;
+import io.sluice.search.message.NodeFetch;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps the views that found a search's first hits open while it waits for slower nodes. A node holds a view for only a few seconds
+ * after its last use, and a search that lost one would have to run again. Any thread may call it.
+ */
+final class FetchHolds {
+    private static final long RENEW_EVERY_MILLIS = 1_000;
+
+    private final Search search;
+    private final CompletableFuture<?> queryPhase;
+    private final Queue<Part.Answered> answered = new ConcurrentLinkedQueue<>();
+
+    FetchHolds(Search search, CompletableFuture<?> queryPhase) {
+        this.search = search;
+        this.queryPhase = queryPhase;
+    }
+
+    synchronized void keep(Part.Answered part) {
+        if (answered.isEmpty()) renewLater();
+        answered.add(part);
+    }
+
+    private void renewLater() {
+        CompletableFuture<Boolean> due =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, RENEW_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+        Cancellable.cancelWhenDone(queryPhase, due);
+        var _ = due.thenRunAsync(() -> {
+            Map<Integer, ShardRef> byRank =
+                    search.shards().stream().collect(Collectors.toMap(ShardRef::rank, shard -> shard));
+            answered.forEach(part -> renew(part, byRank));
+            renewLater();
+        });
+    }
+
+    /** A fetch of no hits is such a use. */
+    private void renew(Part.Answered part, Map<Integer, ShardRef> byRank) {
+        List<ShardRef> shards = part.answer().served().stream()
+                .map(served -> new Gathered.Source(
+                                Objects.requireNonNull(byRank.get(served.rank())),
+                                part.peer().name,
+                                served,
+                                part.sent())
+                        .pinned())
+                .toList();
+        Task nothing = new Task(Renewal.NOTHING, search.task().nowMillis(), Task.ANY_AGE, false, null, null);
+        Cancellable.cancelWhenDone(queryPhase, part.peer().host.fetch(new NodeFetch(nothing, shards, List.of())));
+    }
+}
