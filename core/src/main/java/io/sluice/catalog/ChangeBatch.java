@@ -3,6 +3,7 @@ package io.sluice.catalog;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import io.sluice.json.JsonSize;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes that were waiting on one node, which go into the bucket with one write. Each can be refused alone. */
 final class ChangeBatch {
-    /** A change of settings or mappings that adds no more is always taken, so that an index can still be closed or blocked. */
+    /** A change that adds no more is still taken by a catalog that is just full. */
     private static final int SLIGHT_GROWTH_BYTES = 4 << 10;
 
     private final List<Change> changes = new ArrayList<>();
@@ -78,10 +79,18 @@ final class ChangeBatch {
 
     private void requireRoom(Catalog before, Catalog after) {
         if (growth(before, after, ChangeBatch::heapBytes) > SLIGHT_GROWTH_BYTES) room.require(heapBytes(after));
-        // Nothing else bounds how many of these there can be.
+        // Other settings are few, and are always taken, so that an index can still be closed or blocked.
         else if (after.indices().size() > before.indices().size()
-                || growth(before, after, index -> CatalogRoom.bytesOfAliases(index.aliases())) > 0)
+                || growth(before, after, ChangeBatch::bytesOfUnboundedParts) > 0)
             room.requireWithSlack(heapBytes(after));
+    }
+
+    private static long bytesOfUnboundedParts(IndexMetadata index) {
+        long aliases = CatalogRoom.bytesOfAliases(index.aliases());
+        if (index.definition().damage() != null) return aliases;
+        return aliases
+                + index.definition().mappingsText().length()
+                + JsonSize.treeBytes(index.settings().path("analysis"));
     }
 
     private static long growth(Catalog before, Catalog after, ToLongFunction<IndexMetadata> bytes) {

@@ -82,6 +82,24 @@ class ChangeBatchTest {
         assertThat(stored.closed()).isTrue();
     }
 
+    @Test
+    void norSmallChangesOfAMapping() {
+        var _ = create("a", Json.object(), Json.object(), Json.object());
+        for (int n = 0; n < 400; n++) {
+            String key = n + "x".repeat(1_000);
+            var _ = batch.add(old -> {
+                IndexMetadata index = old.indices().get("a");
+                return old.with(index.withMappings(index.mappings().deepCopy().put(key, 1)));
+            });
+        }
+        var _ = batch.add(old -> old.with(old.indices().get("a").withClosed(true)));
+
+        IndexMetadata stored =
+                batch.applyTo(Catalog.empty(new Random(1))).indices().get("a");
+        assertThat(stored.definition().heapBytes()).isBetween(1L << 18, (1L << 20) / 16 * 5 + 1_000);
+        assertThat(stored.closed()).isTrue();
+    }
+
     private CompletableFuture<CatalogDelta> create(
             String name, ObjectNode settings, ObjectNode mappings, ObjectNode aliases) {
         return batch.add(

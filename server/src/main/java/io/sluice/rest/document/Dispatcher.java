@@ -11,6 +11,7 @@ import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.Survivors;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.Addressing;
 import io.sluice.write.route.Hold;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
@@ -88,11 +89,26 @@ final class Dispatcher {
                             return execute(writes, targets, sender);
                         },
                         executorFor(writes))
-                .thenCompose(token -> redirects > 0 && writes.stream().anyMatch(Dispatcher::isMisdirected)
-                        ? redirect(writes)
-                                .thenCompose(again -> send(writes, again, sender, redirects - 1))
-                                .thenApply(token::merge)
-                        : CompletableFuture.completedFuture(token));
+                .thenCompose(token -> {
+                    if (writes.stream().noneMatch(Dispatcher::isMisdirected))
+                        return CompletableFuture.completedFuture(token);
+                    if (redirects == 0) return giveUp(writes, token);
+                    return redirect(writes)
+                            .thenCompose(again -> send(writes, again, sender, redirects - 1))
+                            .thenApply(token::merge);
+                });
+    }
+
+    /** The last index's 404 would say that the name leads nowhere, which nobody has looked up. */
+    private static CompletableFuture<Token> giveUp(List<? extends DocumentRequest> requests, Token token) {
+        Outcome changing = new Outcome.Failed(new SluiceException(
+                503,
+                Addressing.ALIAS_CHANGED,
+                "its name led to another index each time that the request was sent, so it was not carried out"));
+        for (DocumentRequest request : requests) {
+            if (isMisdirected(request)) request.outcome = changing;
+        }
+        return CompletableFuture.completedFuture(token);
     }
 
     private static boolean isMisdirected(DocumentRequest request) {
@@ -146,7 +162,8 @@ final class Dispatcher {
                 .thenCompose(token -> {
                     List<GetRequest> lost =
                             gets.stream().filter(Dispatcher::isMisdirected).toList();
-                    if (lost.isEmpty() || redirects == 0) return CompletableFuture.completedFuture(token);
+                    if (lost.isEmpty()) return CompletableFuture.completedFuture(token);
+                    if (redirects == 0) return giveUp(lost, token);
                     lost.forEach(GetRequest::unresolve);
                     IndexResolver names = resolver.forOneRequest();
                     return get(lost, name -> names.latest().thenCompose(_ -> names.single(name)), sender, redirects - 1)
