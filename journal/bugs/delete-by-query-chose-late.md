@@ -17,4 +17,6 @@ if that primary began over 2 s after it. And a query that had lain in a paused n
 
 **Cost.** Those 503s, which delete nothing and can be repeated. `sluice check` refused the new type, `node_paused_exception`, until it was added to its list of those in the manual. It is still a violation for a get, a search or a document's write.
 
+The slack of about 2 s that this left [was closed later](delete-by-query-near-its-start.md).
+
 **Test.** `WriteRouterTest.aQueryThatIsHeldUpDoesNotChooseWhatWasWrittenMeanwhile` and `aPrimaryThatIsYoungerThanAQueryChoosesNothingThatItHasInherited`, and `PausedRouterIT`.

@@ -26,6 +26,17 @@ public final class Sockets {
         }
     }
 
+    /** How long ago data last came from the peer, to a tick of the kernel's clock. Only Linux tells, so elsewhere it is 0. */
+    public static long silentMillis(Channel channel) {
+        try {
+            return channel instanceof EpollSocketChannel socket && socket.isActive()
+                    ? socket.tcpInfo().lastDataRecv()
+                    : 0;
+        } catch (ChannelException _) {
+            return 0;
+        }
+    }
+
     /** Whether the peer has taken data within that time. Only Linux tells, so elsewhere it is false. */
     public static boolean hasSentWithin(Channel channel, long millis) {
         return channel instanceof EpollSocketChannel socket

@@ -1,23 +1,30 @@
 package io.sluice.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerConfig;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.impl.HttpServerConnection;
 import io.vertx.core.http.impl.http1.VertxHttpRequestDecoder;
+import io.vertx.core.http.impl.tcp.TcpHttpServer;
+import io.vertx.core.internal.CloseableResource;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
+import io.vertx.core.internal.http.HttpServerInternal;
 import io.vertx.core.net.impl.ShutdownEvent;
 import io.vertx.core.spi.transport.Transport;
+import java.lang.reflect.Field;
 
 /** All that Sluice uses of Vert.x beyond its public API, and so all that a new version of it may break without notice. */
 public final class VertxInternals {
@@ -40,6 +47,23 @@ public final class VertxInternals {
     /** The place of Vert.x's own handler in the pipeline of a server's connection. */
     public static ChannelHandlerContext handlerOf(HttpConnection connection) {
         return ((HttpServerConnection) connection).channelHandlerContext();
+    }
+
+    /** The socket of a server that listens, which Vert.x otherwise shows only as the parent of a connection. */
+    public static Channel socketOf(HttpServer server) {
+        Object tcp = ((TcpHttpServer) ((HttpServerInternal) server).unwrap()).tcpServer();
+        Object shared = ((CloseableResource<?>) field(tcp, "resource")).get();
+        return (Channel) ((Future<?>) field(shared, "bindFuture")).result();
+    }
+
+    private static Object field(Object owner, String name) {
+        try {
+            Field field = owner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            return field.get(owner);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Vert.x has no field " + name, e);
+        }
     }
 
     /** Whether an event in that pipeline tells the connection that its server is stopping. */

@@ -29,6 +29,9 @@ public interface Primary {
     /** Flushes, and returns a snapshot with every record appended before the call. Only one runs at a time. */
     Capture capture() throws IOException;
 
+    /** Called once the last capture is published, and before any copy is told. It does not block. */
+    default void onPublished() {}
+
     /** Waits for requests being applied, and refuses all later ones, reads too. */
     void stop();
 

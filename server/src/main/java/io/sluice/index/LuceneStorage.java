@@ -80,6 +80,11 @@ public final class LuceneStorage implements ShardStorage {
         return views.acquire();
     }
 
+    /** At least how long ago it first served that operation. */
+    public long servedForMillis(long seqNo) {
+        return views.servedForMillis(seqNo);
+    }
+
     /**
      * Opens a writer that goes on from {@code base}, whose files are all here, or from nothing. It closes the writer
      * before it. A term may have only one writer ever, on any node, since file names come from it.

@@ -2,6 +2,9 @@ package io.sluice.index;
 
 import io.sluice.id.CheckpointId;
 import io.sluice.index.reader.CheckpointReader;
+import io.sluice.runtime.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,12 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The checkpoint that a shard serves, and the earlier ones that searches still hold. One thread at a time swaps them. */
 final class Views {
+    /** More than are published while a request waits for a failover. */
+    private static final int ADVANCES_KEPT = 64;
+
     private final Consumer<CheckpointReader> release;
     private final Consumer<Throwable> onReadFailure;
     /** Oldest first. */
     private final Queue<View> inUse = new ConcurrentLinkedQueue<>();
 
+    /** When each of the last checkpoints that brought operations was first served, oldest first. */
+    private final Deque<Advance> advances = new ArrayDeque<>();
+
     private volatile @Nullable View current;
+
+    private record Advance(long maxSeqNo, long millis) {}
 
     Views(Consumer<CheckpointReader> release, Consumer<Throwable> onReadFailure) {
         this.release = release;
@@ -41,6 +52,21 @@ final class Views {
         View next = new View(id, maxSeqNo, reader);
         inUse.add(next);
         swap(next);
+        synchronized (advances) {
+            if (!advances.isEmpty() && advances.getLast().maxSeqNo() >= maxSeqNo) return;
+            if (advances.size() == ADVANCES_KEPT) advances.removeFirst();
+            advances.add(new Advance(maxSeqNo, Clock.SYSTEM.millis()));
+        }
+    }
+
+    long servedForMillis(long seqNo) {
+        synchronized (advances) {
+            return advances.stream()
+                    .filter(advance -> advance.maxSeqNo() >= seqNo)
+                    .mapToLong(advance -> Clock.SYSTEM.millis() - advance.millis())
+                    .findFirst()
+                    .orElse(0);
+        }
     }
 
     void serveNone() {

@@ -1,18 +1,52 @@
 package io.sluice.rest;
 
 import io.sluice.error.SluiceException;
+import io.sluice.write.route.Age;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
-/** What a request may have waited through. See {@link Standstills}. */
-@FunctionalInterface
-public interface Arrival {
-    Arrival PROMPT = () -> 0;
+/** When a request came, and what it may have waited through. Any thread may call it. */
+public final class Arrival {
+    /** A shorter wait in the socket cannot be told from a tick of the coarsest kernel's clock. */
+    private static final long LEAST_SOCKET_MILLIS = 20;
 
-    /** At most how long the process has stood still since the request came. */
-    long stoodMillis();
+    private static final long USUAL_TICK_MILLIS = 4;
 
-    /** Throws a 503 if it may have been longer. Call it before the request changes anything. */
-    default void requireWithin(Duration limit) {
+    private final long readNanos = System.nanoTime();
+    private final LongSupplier stoodMillis;
+    private final LongSupplier silentMillis;
+
+    /**
+     * For a request whose headers have just been read.
+     *
+     * @param stoodMillis from {@link Standstills}
+     * @param silentMillis how long ago its connection last received anything
+     */
+    Arrival(LongSupplier stoodMillis, LongSupplier silentMillis) {
+        this.stoodMillis = stoodMillis;
+        this.silentMillis = silentMillis;
+    }
+
+    static Arrival prompt() {
+        return new Arrival(() -> 0, () -> 0);
+    }
+
+    /** At most how long its network thread has stood still since the request came. */
+    public long stoodMillis() {
+        return stoodMillis.getAsLong();
+    }
+
+    /** Since its headers were read, or since the whole of it lay in the socket if that was earlier. */
+    public Age age() {
+        long silent = silentMillis.getAsLong();
+        long sinceRead = Duration.ofNanos(System.nanoTime() - readNanos).toMillis();
+        return silent - sinceRead > LEAST_SOCKET_MILLIS
+                ? new Age(silent - USUAL_TICK_MILLIS, silent + USUAL_TICK_MILLIS)
+                : new Age(sinceRead, sinceRead + 1);
+    }
+
+    /** Throws a 503 if it may have stood for longer. Call it before the request changes anything. */
+    public void requireWithin(Duration limit) {
         if (stoodMillis() > limit.toMillis())
             throw new SluiceException(
                     503,

@@ -1,12 +1,14 @@
 package io.sluice.rest;
 
+import io.netty.handler.codec.DecoderException;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.http.Sockets;
+import io.sluice.http.VertxInternals;
 import io.sluice.json.JsonSize;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.metrics.RequestMetrics;
-import io.sluice.runtime.Scheduler;
 import io.sluice.security.Authenticator;
 import io.sluice.security.Role;
 import io.sluice.security.User;
@@ -48,10 +50,7 @@ final class Exchange {
             MemoryBudget budget,
             Executor workers,
             RequestMetrics metrics,
-            Set<Exchange> running) {
-        /** It starts with the process's first server, and so before any request can wait. */
-        private static final Standstills STANDSTILLS = new Standstills(Scheduler.system());
-    }
+            Set<Exchange> running) {}
 
     private enum Stage {
         READING,
@@ -66,7 +65,7 @@ final class Exchange {
     private final RequestChecks checks;
     private final MemoryClaim memory;
     private final long startNanos = System.nanoTime();
-    private final Arrival arrival = Services.STANDSTILLS.onRequest();
+    private final Arrival arrival;
     private Stage stage = Stage.READING;
     private String routeName = "none";
     private Presentation presentation = Presentation.PLAIN;
@@ -76,7 +75,11 @@ final class Exchange {
     private volatile boolean clientLeft;
     private volatile @Nullable CompletableFuture<?> cancellable;
 
-    Exchange(Services services, Context context, LoopBacklog backlog, HttpServerRequest http) {
+    Exchange(Services services, Context context, LoopBacklog backlog, Standstills standstills, HttpServerRequest http) {
+        this.arrival = new Arrival(
+                standstills.onRequest(),
+                () -> Sockets.silentMillis(
+                        VertxInternals.handlerOf(http.connection()).channel()));
         this.backlog = backlog;
         this.services = services;
         this.context = context;
@@ -141,6 +144,7 @@ final class Exchange {
         incoming.checkRoom(declaredBytes);
         body = incoming;
         http.handler(chunk -> onChunk(route, incoming, chunk));
+        http.exceptionHandler(this::onBrokenBody);
         http.endHandler(_ -> onEnd(route, head, incoming));
         if (declaredBytes > 0 || http.headers().contains(HttpHeaders.TRANSFER_ENCODING)) watchForStall(incoming);
         if (awaitsContinue) http.response().writeContinue();
@@ -156,6 +160,15 @@ final class Exchange {
         } catch (SluiceException e) {
             refuse(e);
         }
+    }
+
+    /** Vert.x closes the connection after a chunk or trailer that it cannot read, and would say nothing. */
+    private void onBrokenBody(Throwable failure) {
+        if (stage != Stage.READING
+                || !(failure instanceof DecoderException || failure instanceof IllegalArgumentException)) return;
+        http.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+        refuse(Unreadable.errorFor(failure));
+        VertxInternals.handlerOf(http.connection()).flush();
     }
 
     /** A client that stops before or within its body would otherwise hold its share of the budget for ever. */

@@ -7,14 +7,14 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.sluice.http.Sockets;
 import io.sluice.http.VertxInternals;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A server's own socket, which Vert.x shows only as the parent of a connection. Vert.x closes it last when it shuts down, and
+ * A server's own socket. Vert.x closes it last when it shuts down, and
  * until then accepts connections only to cut them off. Closed first, it refuses them, and a client knows that it sent nothing.
  */
 final class ListeningSocket {
@@ -36,8 +36,12 @@ final class ListeningSocket {
         }
     }
 
-    void learnFrom(HttpConnection connection) {
-        socket = VertxInternals.handlerOf(connection).channel().parent();
+    /** All of a port's servers share the socket, so only the first counts. */
+    synchronized void learnFrom(HttpServer server, @Nullable Handshakes handshakes) {
+        if (socket != null) return;
+        Channel known = VertxInternals.socketOf(server);
+        if (handshakes != null) known.pipeline().addFirst(handshakes);
+        socket = known;
     }
 
     /** When it returns, every connection that was accepted has been queued for its event loop. */

@@ -26,7 +26,7 @@ public record RestRequest(
         String method, Map<String, String> params, byte[] body, MemoryClaim memory, User user, Arrival arrival) {
     /** One that no client sent. */
     public RestRequest(String method, Map<String, String> params, byte[] body) {
-        this(method, params, body, MemoryClaim.uncounted(), User.ANYONE, Arrival.PROMPT);
+        this(method, params, body, MemoryClaim.uncounted(), User.ANYONE, Arrival.prompt());
     }
 
     RestRequest withBody(byte[] other) {

@@ -8,6 +8,7 @@ import io.sluice.memory.HeapShares;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.metrics.RequestMetrics;
+import io.sluice.runtime.Scheduler;
 import io.sluice.security.Authenticator;
 import io.sluice.security.Role;
 import io.sluice.security.Security;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -107,6 +109,7 @@ public final class RestServer implements AutoCloseable {
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final ListeningSocket socket = new ListeningSocket();
     private final OpenConnections connections;
+    private final @Nullable Handshakes handshakes;
     private final Pipelining pipelining;
     private final Exchange.Services services;
     private final BooleanSupplier ready;
@@ -122,6 +125,7 @@ public final class RestServer implements AutoCloseable {
         this.ready = ready;
         this.linger = options.linger();
         this.connections = new OpenConnections(options.maxConnections());
+        this.handshakes = options.security() == null ? null : new Handshakes(options.maxConnections());
         this.pipelining = new Pipelining(options.maxConnections());
         Route metrics = Route.named("metrics", Role.READ)
                 .on("GET", "/_metrics")
@@ -199,32 +203,38 @@ public final class RestServer implements AutoCloseable {
     }
 
     private Future<?> listen(Context context, HttpServerOptions options, SocketAddress address) {
-        LoopBacklog backlog = new LoopBacklog(task -> context.runOnContext(_ -> task.run()), System::nanoTime);
+        Executor loop = task -> context.runOnContext(_ -> task.run());
+        LoopBacklog backlog = new LoopBacklog(loop, System::nanoTime);
+        Standstills standstills = new Standstills(Scheduler.system(), loop);
         HttpServer server = context.owner()
                 .createHttpServer(options)
                 .connectionHandler(connection -> {
                     connections.onOpened(context.owner(), connection);
-                    socket.learnFrom(connection);
+                    if (handshakes != null)
+                        handshakes.onEnded(VertxInternals.handlerOf(connection).channel());
                     VertxInternals.limitHeaders(connection, options, MAX_HEADERS);
                     pipelining.watch(connection);
                     Lingering.addTo(connection, linger);
                 })
-                .requestHandler(request -> handle(context, backlog, request))
+                .requestHandler(request -> handle(context, backlog, standstills, request))
                 .invalidRequestHandler(Unreadable::refuse)
                 .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure));
         return ListeningSocket.open(context.owner(), () -> server.listen(address))
-                .onSuccess(_ -> listeners.add(new Listener(server, context)));
+                .map(_ -> {
+                    socket.learnFrom(server, handshakes);
+                    return listeners.add(new Listener(server, context));
+                });
     }
 
-    private void handle(Context context, LoopBacklog backlog, HttpServerRequest request) {
+    private void handle(Context context, LoopBacklog backlog, Standstills standstills, HttpServerRequest request) {
         connections.onRequest(context.owner(), request, !READY.equals(request.path()));
-        Outgoing.whenEarlierAnswersAreRead(request, () -> begin(context, backlog, request));
+        Outgoing.whenEarlierAnswersAreRead(request, () -> begin(context, backlog, standstills, request));
     }
 
-    private void begin(Context context, LoopBacklog backlog, HttpServerRequest request) {
+    private void begin(Context context, LoopBacklog backlog, Standstills standstills, HttpServerRequest request) {
         if (closing) request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         if (!READY.equals(request.path())) {
-            new Exchange(services, context, backlog, request).start();
+            new Exchange(services, context, backlog, standstills, request).start();
             return;
         }
         // A load balancer has no password, and the answer tells it nothing else.

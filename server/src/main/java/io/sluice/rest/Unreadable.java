@@ -23,7 +23,7 @@ final class Unreadable {
         request.connection().close();
     }
 
-    private static SluiceException errorFor(Throwable cause) {
+    static SluiceException errorFor(Throwable cause) {
         String reason = String.valueOf(cause.getMessage());
         return switch (cause) {
             case TooLongHttpLineException _ -> new SluiceException(414, "too_long_http_line_exception", reason);

@@ -39,6 +39,14 @@ public final class SeqNos {
         return this;
     }
 
+    /** The highest, or -1 if there is none. */
+    public long last() {
+        if (gaps.length == 0) return -1;
+        long seqNo = 0;
+        for (Decoder in = new Decoder(gaps); in.remaining() > 0; ) seqNo += in.number();
+        return seqNo;
+    }
+
     public long memoryBytes() {
         return gaps.length;
     }

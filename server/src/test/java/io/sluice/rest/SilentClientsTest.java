@@ -13,12 +13,15 @@ import io.sluice.json.Json;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.metrics.Metrics;
 import io.sluice.security.Role;
+import io.sluice.security.Security;
+import io.sluice.security.SecurityFiles;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SilentClientsTest {
     private static final int MAX_CONNECTIONS = 16;
@@ -98,6 +102,28 @@ class SilentClientsTest {
         flood.setSoTimeout(20_000);
         assertThat(new String(flood.getInputStream().readNBytes(12), StandardCharsets.UTF_8))
                 .endsWith(" 431");
+    }
+
+    @Test
+    void aChunkOrTrailerThatCannotBeReadGetsAnAnswer() throws IOException {
+        String begun = "POST /work HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n"
+                + "Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n";
+        assertThat(ask(open(""), begun + "0\r\n" + "a:\r\n".repeat(RestServer.MAX_HEADERS) + "\r\n"))
+                .startsWith("HTTP/1.1 431");
+        assertThat(ask(open(""), begun + "zz\r\n")).startsWith("HTTP/1.1 400");
+    }
+
+    @Test
+    void handshakesThatNeverEndGiveWayToNewOnes(@TempDir Path folder) throws IOException {
+        Security security = SecurityFiles.generate(folder.resolve("security"), List.of());
+        var options = new RestServer.Options("127.0.0.1", 0, security, budget, Duration.ZERO, MAX_CONNECTIONS);
+        try (RestServer secured = RestServer.start(vertx, options, List.of(), Metrics.newRegistry(), () -> true)) {
+            for (int i = 0; i <= MAX_CONNECTIONS; i++) sockets.add(new Socket("127.0.0.1", secured.port()));
+            // A handshake is given up after 10 s in any case.
+            sockets.getFirst().setSoTimeout(8_000);
+            sockets.getFirst().getInputStream().readAllBytes();
+            for (Socket socket : sockets) socket.close();
+        }
     }
 
     @Test

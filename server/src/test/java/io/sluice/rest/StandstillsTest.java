@@ -4,18 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.runtime.Scheduler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class StandstillsTest {
     private long now;
+    private Executor loop = Runnable::run;
     private Runnable tick = () -> {};
 
-    private final Standstills standstills = new Standstills((Scheduler) Proxy.newProxyInstance(
-            getClass().getClassLoader(), new Class<?>[] {Scheduler.class}, (_, method, arguments) -> {
-                if (method.getName().equals("millis")) return now;
-                tick = (Runnable) arguments[1];
-                return null;
-            }));
+    private final Standstills standstills = new Standstills(
+            (Scheduler) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {Scheduler.class}, (_, method, arguments) -> {
+                        if (method.getName().equals("millis")) return now;
+                        tick = (Runnable) arguments[1];
+                        return null;
+                    }),
+            task -> loop.execute(task));
 
     private void runFor(long millis) {
         for (long end = now + millis; now < end; tick.run()) now += 500;
@@ -24,12 +31,12 @@ class StandstillsTest {
     @Test
     void aRequestThatIsFoundOnWakingKeepsThePauseHoweverLongItThenTakes() {
         now += 45_000;
-        Arrival waiting = standstills.onRequest();
+        LongSupplier waiting = standstills.onRequest();
         runFor(10_000);
-        assertThat(waiting.stoodMillis()).isEqualTo(45_000);
+        assertThat(waiting.getAsLong()).isEqualTo(45_000);
 
-        Arrival fresh = standstills.onRequest();
-        assertThat(fresh.stoodMillis()).isZero();
+        LongSupplier fresh = standstills.onRequest();
+        assertThat(fresh.getAsLong()).isZero();
     }
 
     @Test
@@ -37,14 +44,28 @@ class StandstillsTest {
         now += 45_000;
         runFor(1_000);
         now += 5_000;
-        assertThat(standstills.onRequest().stoodMillis()).isGreaterThanOrEqualTo(50_000);
+        assertThat(standstills.onRequest().getAsLong()).isGreaterThanOrEqualTo(50_000);
     }
 
     @Test
     void aPauseCountsForARequestThatIsUnderWay() {
-        Arrival early = standstills.onRequest();
+        LongSupplier early = standstills.onRequest();
         runFor(60_000);
         now += 40_000;
-        assertThat(early.stoodMillis()).isEqualTo(40_000);
+        assertThat(early.getAsLong()).isEqualTo(40_000);
+    }
+
+    @Test
+    void aLoopThatIsBlockedHasStoodStillThoughItsProcessRuns() {
+        LongSupplier underWay = standstills.onRequest();
+        List<Runnable> waiting = new ArrayList<>();
+        loop = waiting::add;
+        tick.run();
+        for (int second = 0; second < 40; second++) {
+            now += 1_000;
+            underWay.getAsLong();
+        }
+        waiting.forEach(Runnable::run);
+        assertThat(standstills.onRequest().getAsLong()).isEqualTo(40_000);
     }
 }

@@ -49,6 +49,7 @@ public final class Tenure {
     private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
     private @Nullable PinnedCapture capture;
     private volatile BooleanSupplier busy = () -> false;
+    private Runnable tellPrimaryOfCheckpoint = () -> {};
     private long capturedAt;
     private boolean releaseAsked;
     private boolean finalCapture;
@@ -111,6 +112,7 @@ public final class Tenure {
     /** Runs the whole tenure. It returns after a release, and throws {@link CancellationException} when deposed. */
     void run(Primary primary) {
         busy = primary::isBusy;
+        tellPrimaryOfCheckpoint = primary::onPublished;
         try {
             publishChanges(primary);
             primary.start();
@@ -263,6 +265,7 @@ public final class Tenure {
         if (checkpoints.stagedBytes() > node.packBytes()) departure.onLargeCheckpoint(node.now());
         checkpoints.onPublished(writer.id());
         publishTimes.onPublished(node.now());
+        tellPrimaryOfCheckpoint.run();
         unpublished.onCapturePublished();
         visibility.onPublished(entry.checkpoint().id());
     }

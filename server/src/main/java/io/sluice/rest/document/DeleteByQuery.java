@@ -24,6 +24,7 @@ import io.sluice.write.Routing;
 import io.sluice.write.SeqNos;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
+import io.sluice.write.route.Age;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
 import java.nio.charset.StandardCharsets;
@@ -72,8 +73,9 @@ final class DeleteByQuery {
     private final boolean proceed;
     private final boolean refresh;
     private final Duration timeout;
+    private final Age ageAtStart;
     private final long startMillis = System.currentTimeMillis();
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private long total;
     private long deleted;
@@ -88,6 +90,8 @@ final class DeleteByQuery {
     }
 
     DeleteByQuery(WriteRouter router, IndexResolver resolver, RestRequest request) {
+        this.ageAtStart = request.arrival().age();
+        this.startNanos = System.nanoTime();
         ObjectNode body = request.json();
         body.fieldNames().forEachRemaining(key -> {
             if (!List.of("query", "max_docs", "conflicts").contains(key) && !isClientsDefault(key, body))
@@ -234,8 +238,11 @@ final class DeleteByQuery {
                         .distinct();
         JsonNode filter = target.filter();
         Matches matches = new Matches.OfQuery(query, filter == null ? null : text(filter), startMillis);
-        return ids.map(id ->
-                new Shard(target, id, router.find(index, id, matches, age()).thenApply(this::keep)));
+        return ids.map(id -> new Shard(
+                target,
+                id,
+                router.find(index, id, matches, ageAtStart.plus(age().toMillis()))
+                        .thenApply(this::keep)));
     }
 
     private static String text(JsonNode json) {
@@ -245,9 +252,8 @@ final class DeleteByQuery {
     private SeqNos keep(ShardReply reply) {
         if (!(reply instanceof ShardReply.Chosen chosen))
             throw ((Outcome.Failed) outcomes(reply).getFirst()).cause();
-        SeqNos matches = chosen.matches().upTo(chosen.lastSeqNo());
-        memory.add(matches.memoryBytes());
-        return matches;
+        memory.add(chosen.matches().memoryBytes());
+        return chosen.matches();
     }
 
     private static List<Outcome> outcomes(ShardReply reply) {
@@ -258,7 +264,7 @@ final class DeleteByQuery {
         SeqNos.Cursor left = shard.matches().join().cursor();
         while (left.hasNext() && deleted < maxDocs && failures.isEmpty() && exists(shard.index())) {
             Matches next = new Matches.Numbered(left.next((int) Math.min(PAGE, maxDocs - deleted)));
-            List<Operation> page = outcomes(router.find(shard.index(), shard.id(), next, Duration.ZERO)
+            List<Operation> page = outcomes(router.find(shard.index(), shard.id(), next, Age.NONE)
                             .join())
                     .stream()
                     .map(found -> deletion(((Outcome.Found) found).document()))

@@ -20,12 +20,21 @@ public sealed interface ShardReply {
     /**
      * A query's matches.
      *
-     * @param lastSeqNo matches above it were written after the request began
-     * @param ageMillis how long ago the primary took that to be. It cannot know how long the request was on the wire.
+     * @param leastAgeMillis none was written more recently. Only the sender can tell whether that was before its request began, since
+     *     the primary cannot know how long anything is on the wire.
      */
-    record Chosen(SeqNos matches, long lastSeqNo, long ageMillis) implements ShardReply {
+    record Chosen(SeqNos matches, long leastAgeMillis) implements ShardReply {
+        /** What two ages in whole milliseconds may be off by together. */
+        public static final long ROUNDING_MILLIS = 2;
+
+        /** For matches that are not dated yet. */
         public Chosen(SeqNos matches) {
-            this(matches, Long.MAX_VALUE, 0);
+            this(matches, 0);
+        }
+
+        /** It allows for clocks whose rates differ by a thousandth. */
+        public boolean isOlderThan(long ageMillis) {
+            return leastAgeMillis > ageMillis + ageMillis / 1_000 + ROUNDING_MILLIS;
         }
     }
 
@@ -51,7 +60,7 @@ public sealed interface ShardReply {
             case 2 -> new NotHere();
             case 3 -> new Refused(in.string());
             case 4 -> new Unknown(in.string());
-            case 5 -> new Chosen(SeqNos.readFrom(in), in.fixedLong(), in.number());
+            case 5 -> new Chosen(SeqNos.readFrom(in), in.fixedLong());
             default -> throw new CorruptDataException("unknown reply");
         };
     }
@@ -63,7 +72,7 @@ public sealed interface ShardReply {
             case Counted counted -> counted.stats().writeTo(out.number(1));
             case Chosen chosen -> {
                 chosen.matches().writeTo(out.number(5));
-                out.fixedLong(chosen.lastSeqNo()).number(chosen.ageMillis());
+                out.fixedLong(chosen.leastAgeMillis());
             }
             case NotHere _ -> out.number(2);
             case Refused refused -> out.number(3).string(refused.reason());

@@ -8,6 +8,7 @@ import io.sluice.shard.PrimaryLink;
 import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.SeqNos;
 import io.sluice.write.ShardStats;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -38,21 +39,35 @@ record PrimaryRequests(
         return primary.after(link.confirm(), outcomes);
     }
 
-    /** Blocks while it searches. */
-    CompletableFuture<ShardReply> find(ShardRequest.Find find, MemoryClaim memory) throws IOException {
+    /** Blocks while it searches. However long a query was held up, it chooses only what was published when its request began. */
+    CompletableFuture<ShardReply> find(ShardRequest.Find find, long begunMillis, MemoryClaim memory)
+            throws IOException {
         Mappings.Versioned mapping = mappings.require(find.mappingVersion());
         try (ShardView published = storage.acquire()) {
             if (published == null || !primary.isActive())
                 return CompletableFuture.completedFuture(new ShardReply.NotHere());
+            long lastSeqNo = primary.writeTimes().lastPublishedAt(begunMillis);
+            // A replica may have opened that checkpoint before this node.
+            if (published.maxSeqNo() < lastSeqNo) return CompletableFuture.completedFuture(new ShardReply.NotHere());
             ShardReply found = switch (find.matches()) {
                 case Matches.OfQuery query -> Reads.choose(query, published, mapping.schema(), memory);
                 case Matches.Numbered page -> new ShardReply.Done(Reads.find(page, published), published.maxSeqNo());
             };
-            return link.confirm().thenApply(_ -> found);
+            if (!(found instanceof ShardReply.Chosen chosen))
+                return link.confirm().thenApply(_ -> found);
+            SeqNos matches = chosen.matches().upTo(lastSeqNo);
+            long newest = matches.last();
+            return link.confirm().thenApply(_ -> new ShardReply.Chosen(matches, leastAgeMillis(newest)));
         } catch (IOException | RuntimeException e) {
             writer.failIfDamaged(e);
             throw e;
         }
+    }
+
+    /** A replica that has become the primary knows more of what it inherited from when it first served that. */
+    private long leastAgeMillis(long seqNo) {
+        if (seqNo < 0) return Long.MAX_VALUE;
+        return Math.max(primary.now() - primary.writeTimes().writtenBy(seqNo), storage.servedForMillis(seqNo));
     }
 
     CompletableFuture<ShardReply> awaitVisible(long seqNo, boolean publishNow) {

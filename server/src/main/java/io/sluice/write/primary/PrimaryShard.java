@@ -54,7 +54,7 @@ final class PrimaryShard implements Primary {
     private final ShardDocuments documents;
     private final Ledger ledger;
     private final Busyness busyness = new Busyness();
-    private final WriteTimes writeTimes = new WriteTimes();
+    private final WriteTimes writeTimes;
     private final ShardCounts counts = new ShardCounts();
 
     /** Fair, so that a shard which applies one batch after another cannot keep a capture waiting. */
@@ -91,6 +91,7 @@ final class PrimaryShard implements Primary {
         this.host = host;
         this.documents = new ShardDocuments(writer, host.helpers());
         this.ledger = ledger;
+        this.writeTimes = new WriteTimes(host.scheduler().millis());
     }
 
     static PrimaryShard open(long term, LuceneStorage storage, @Nullable Snapshot base, PrimaryLink link, Host host)
@@ -246,7 +247,7 @@ final class PrimaryShard implements Primary {
     private CompletableFuture<Void> apply(Batch batch, Stamp stamp, boolean inDoubt, Definition.Id definition)
             throws IOException {
         try {
-            writeTimes.beforeWriting(ledger.maxSeqNo(), now());
+            writeTimes.onWrite(now());
             batch.apply(term);
             counts.add(batch.outcomes());
             // An earlier attempt still on its way must find a receipt, or a "conflict" could be applied after all.
@@ -298,7 +299,7 @@ final class PrimaryShard implements Primary {
                 : new ShardReply.Unknown(String.valueOf(Failures.unwrap(failure).getMessage())));
     }
 
-    private long now() {
+    long now() {
         return host.scheduler().millis();
     }
 
@@ -306,7 +307,7 @@ final class PrimaryShard implements Primary {
     public void start() {
         synchronized (this) {
             if (state != State.PROMOTED) return;
-            writeTimes.onTakenOver(maxSeqNo, now());
+            writeTimes.onTakenOver(maxSeqNo);
             state = State.ACTIVE;
         }
         host.listener().accept(this);
@@ -337,6 +338,7 @@ final class PrimaryShard implements Primary {
             dirty = false;
             byte[] writerState = ledger.writerState(now());
             long lastSeqNo = ledger.maxSeqNo();
+            writeTimes.onCaptured(lastSeqNo);
             long mappingVersion = ledger.mappingVersion();
             ShardWriter.Capture files = writer.markerFiles().alongWith(() -> documents.capture(this::unlockIfHeld));
             return new Capture(
@@ -345,6 +347,11 @@ final class PrimaryShard implements Primary {
         } finally {
             unlockIfHeld();
         }
+    }
+
+    @Override
+    public void onPublished() {
+        writeTimes.onPublished(now());
     }
 
     private void unlockIfHeld() {

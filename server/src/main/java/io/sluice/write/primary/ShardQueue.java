@@ -6,14 +6,11 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.Operation;
-import io.sluice.write.Outcome;
-import io.sluice.write.SeqNos;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -204,26 +201,10 @@ final class ShardQueue {
         });
     }
 
-    /** However long a query was held up, it does not choose what was written since its request began. */
     private CompletableFuture<ShardReply> find(Envelope envelope, ShardRequest.Find find, MemoryClaim memory) {
-        long begunMillis = scheduler.millis() - envelope.waitedMillis();
-        return aside(finds, () -> primary.requests().find(find, memory))
-                .thenApply(reply ->
-                        reply instanceof ShardReply.Chosen chosen ? asOf(begunMillis, chosen.matches()) : reply);
-    }
-
-    private ShardReply asOf(long begunMillis, SeqNos matches) {
-        WriteTimes times = primary.writeTimes();
-        if (matches.cursor().next(1).stream().anyMatch(oldest -> times.mayBeInheritedSince(oldest, begunMillis)))
-            return new ShardReply.Done(
-                    List.of(
-                            new Outcome.Failed(
-                                    new SluiceException(
-                                            503,
-                                            "unavailable_shards_exception",
-                                            "the shard got a new primary while the query waited, which cannot tell what was written meanwhile. The deletion was not saved."))),
-                    primary.maxSeqNo());
-        return new ShardReply.Chosen(matches, times.lastSeqNoAt(begunMillis), scheduler.millis() - begunMillis);
+        // Time on the wire is in no age, so the request began no later than this.
+        long begunMillis = scheduler.millis() - envelope.waitedMillis() + ShardReply.Chosen.ROUNDING_MILLIS;
+        return aside(finds, () -> primary.requests().find(find, begunMillis, memory));
     }
 
     private CompletableFuture<ShardReply> merge(ShardRequest.Merge merge) {

@@ -3,46 +3,61 @@ package io.sluice.write.primary;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Roughly when a primary applied its latest writes, so that a request which was held up can tell those that came after it. Thread-safe. */
+/** When a primary wrote and published its latest checkpoints, so that a request which was held up can tell what came after it. Thread-safe. */
 final class WriteTimes {
-    private static final long STEP_MILLIS = 1_000;
-
     /** Longer than any request is held. */
     private static final long KEPT_MILLIS = 120_000;
 
-    /** For rounding, and for clocks that run at slightly different rates. */
-    private static final long SLACK_MILLIS = 100;
+    private record Checkpoint(long lastSeqNo, long lastWriteMillis, long publishedMillis) {}
 
-    /** Enough for a planned move, and for most failovers after a crash. */
-    private static final long INHERITED_SLACK_MILLIS = 2_000;
+    /** The first stands for all that is older or was inherited, which may have been published at any time. */
+    private final Deque<Checkpoint> published = new ArrayDeque<>();
 
-    private record Step(long atMillis, long lastSeqNoBefore) {}
+    private long lastWriteMillis;
+    private Checkpoint captured;
 
-    private final Deque<Step> steps = new ArrayDeque<>();
-    private Step start = new Step(Long.MIN_VALUE, -1);
-
-    /** All that is known of the writes so far is that they are over. */
-    synchronized void onTakenOver(long lastSeqNo, long nowMillis) {
-        start = new Step(nowMillis, lastSeqNo);
+    /** All that is known of an earlier primary's writes is that they are over by now. */
+    WriteTimes(long nowMillis) {
+        lastWriteMillis = nowMillis;
+        captured = new Checkpoint(-1, nowMillis, nowMillis);
     }
 
-    /** Whether an earlier primary wrote that, perhaps well after that time. */
-    synchronized boolean mayBeInheritedSince(long seqNo, long millis) {
-        return seqNo <= start.lastSeqNoBefore() && start.atMillis() - millis > INHERITED_SLACK_MILLIS;
+    synchronized void onTakenOver(long lastSeqNo) {
+        published.clear();
+        published.add(new Checkpoint(lastSeqNo, lastWriteMillis, Long.MIN_VALUE));
     }
 
-    synchronized void beforeWriting(long lastSeqNo, long nowMillis) {
-        if (!steps.isEmpty() && nowMillis - steps.getLast().atMillis() < STEP_MILLIS) return;
-        steps.add(new Step(nowMillis, lastSeqNo));
-        while (nowMillis - steps.getFirst().atMillis() > KEPT_MILLIS) steps.removeFirst();
+    synchronized void onWrite(long nowMillis) {
+        lastWriteMillis = nowMillis;
     }
 
-    /** Every higher sequence number was written after that time. Those of the next second may be at or below it. */
-    synchronized long lastSeqNoAt(long millis) {
-        return steps.stream()
-                .filter(step -> step.atMillis() - millis > SLACK_MILLIS)
-                .mapToLong(Step::lastSeqNoBefore)
+    synchronized void onCaptured(long lastSeqNo) {
+        captured = new Checkpoint(lastSeqNo, lastWriteMillis, Long.MAX_VALUE);
+    }
+
+    synchronized void onPublished(long nowMillis) {
+        if (published.isEmpty() || captured.lastSeqNo() <= published.getLast().lastSeqNo()) return;
+        published.add(new Checkpoint(captured.lastSeqNo(), captured.lastWriteMillis(), nowMillis));
+        Checkpoint oldest = published.removeFirst();
+        while (nowMillis - published.getFirst().publishedMillis() > KEPT_MILLIS) oldest = published.removeFirst();
+        published.addFirst(oldest);
+    }
+
+    /** No higher sequence number was published by that time. */
+    synchronized long lastPublishedAt(long millis) {
+        return published.reversed().stream()
+                .filter(checkpoint -> checkpoint.publishedMillis() <= millis)
                 .findFirst()
-                .orElse(Long.MAX_VALUE);
+                .orElse(published.getFirst())
+                .lastSeqNo();
+    }
+
+    /** The operation is no younger than this time. */
+    synchronized long writtenBy(long seqNo) {
+        return published.stream()
+                .filter(checkpoint -> checkpoint.lastSeqNo() >= seqNo)
+                .mapToLong(Checkpoint::lastWriteMillis)
+                .findFirst()
+                .orElse(lastWriteMillis);
     }
 }

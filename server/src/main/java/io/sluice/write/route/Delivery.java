@@ -27,6 +27,9 @@ final class Delivery {
 
     private static final long LARGE_BYTES = 1 << 20;
 
+    /** Another try helps if a message was held up on the wire, and not if a new primary cannot date what it inherited. */
+    private static final int MAX_DOUBTFUL_CHOICES = 5;
+
     static final String STOOD_STILL =
             "this node has stood still, and the write may have been waiting for it since then";
 
@@ -35,6 +38,7 @@ final class Delivery {
     private final ShardRequest request;
     private final Patience patience;
     private final long createdMillis;
+    private final Age ageAtCreation;
     private final CompletableFuture<ShardReply> reply = new CompletableFuture<>();
 
     private final Set<String> lostBy = new LinkedHashSet<>();
@@ -43,8 +47,7 @@ final class Delivery {
     private boolean inDoubt;
     private boolean finished;
 
-    /** How long a choice of documents may spend on the wire. It grows, so that a slow link only delays the answer. */
-    private long wireMillis = 1_000;
+    private int doubtfulChoices;
 
     private String lastProblem = "it has no active primary";
 
@@ -77,16 +80,17 @@ final class Delivery {
     record Attempt(Delivery delivery, int number, @Nullable String node, Envelope envelope) {}
 
     Delivery(String index, ShardId shard, ShardRequest request, Patience patience) {
-        this(index, shard, request, patience, 0);
+        this(index, shard, request, patience, Age.NONE);
     }
 
     /** For a request that has an age already. */
-    Delivery(String index, ShardId shard, ShardRequest request, Patience patience, long ageMillis) {
+    Delivery(String index, ShardId shard, ShardRequest request, Patience patience, Age age) {
         this.index = index;
         this.shard = shard;
         this.request = request;
         this.patience = patience;
-        this.createdMillis = patience.clock().millis() - ageMillis;
+        this.createdMillis = patience.clock().millis();
+        this.ageAtCreation = age;
     }
 
     ShardId shard() {
@@ -124,6 +128,9 @@ final class Delivery {
             }
             if (node != null && !lostBy.contains(node) && mayEndNodes()) {
                 lastProblem = "nodes " + lostBy + " each went away while they had it, so it is sent to no other";
+            } else if (doubtfulChoices == MAX_DOUBTFUL_CHOICES) {
+                lastProblem = "it cannot tell whether some matches were written before the request began, as after a"
+                        + " change of primary. The deletion was not saved";
             } else if (latest == null && request instanceof ShardRequest.Writes && remainingMillis() <= 0) {
                 lastProblem = STOOD_STILL;
             } else if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
@@ -132,7 +139,7 @@ final class Delivery {
                         this,
                         latest == null ? 0 : latest.number() + 1,
                         node,
-                        new Envelope(shard, inDoubt, ageMillis(), request));
+                        new Envelope(shard, inDoubt, age().leastMillis(), request));
                 return latest;
             }
         }
@@ -140,8 +147,8 @@ final class Delivery {
         return null;
     }
 
-    private long ageMillis() {
-        return patience.clock().millis() - createdMillis;
+    private Age age() {
+        return ageAtCreation.plus(patience.clock().millis() - createdMillis);
     }
 
     /** The node's connection broke while it had an attempt. */
@@ -163,8 +170,8 @@ final class Delivery {
             switch (answer) {
                 case ShardReply.Done _, ShardReply.Counted _ -> finished = true;
                 case ShardReply.Chosen chosen -> {
-                    finished = ageMillis() - chosen.ageMillis() <= wireMillis;
-                    wireMillis *= 2;
+                    finished = chosen.isOlderThan(age().mostMillis());
+                    doubtfulChoices++;
                     lastProblem = "its query was held up on the way, and may have chosen newer documents";
                 }
                 case ShardReply.NotHere _ -> {}

@@ -201,10 +201,10 @@ public final class WriteRouter implements AutoCloseable {
      *
      * @param age of the client's request
      */
-    public CompletableFuture<ShardReply> find(IndexMetadata index, ShardId shard, Matches matches, Duration age) {
+    public CompletableFuture<ShardReply> find(IndexMetadata index, ShardId shard, Matches matches, Age age) {
         ShardRequest request = new ShardRequest.Find(index.mappingVersion(), matches);
-        Delivery delivery = new Delivery(
-                index.name(), shard, request, Delivery.Patience.from(clock, MAX_WAIT, MAX_WAIT), age.toMillis());
+        Delivery delivery =
+                new Delivery(index.name(), shard, request, Delivery.Patience.from(clock, MAX_WAIT, MAX_WAIT), age);
         deliver(List.of(delivery), request.costBytes());
         return delivery.reply();
     }

@@ -42,7 +42,7 @@ class MatchChooserTest {
     private ShardReply find(Matches matches, MemoryClaim memory) throws IOException {
         return rig.primary
                 .requests()
-                .find(new ShardRequest.Find(1, matches), memory)
+                .find(new ShardRequest.Find(1, matches), Long.MAX_VALUE, memory)
                 .join();
     }
 

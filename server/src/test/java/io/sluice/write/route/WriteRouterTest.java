@@ -19,6 +19,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.runtime.Clock;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
@@ -86,6 +87,7 @@ class WriteRouterTest {
     private Primary primary;
     private FakeLink link = new FakeLink();
     private long term;
+    private long checkpoints;
 
     private final class Network implements Transport {
         private final String name;
@@ -402,6 +404,8 @@ class WriteRouterTest {
     @CsvSource({"true", "false"})
     void aQueryThatIsHeldUpDoesNotChooseWhatWasWrittenMeanwhile(boolean onTheWire) throws Exception {
         send(index("old", "{}")).join();
+        publish();
+        Thread.sleep(200);
         Transport.Handler primaries = Objects.requireNonNull(handlers.get("a"));
         CompletableFuture<Void> healed = new CompletableFuture<>();
         handlers.put("a", (from, request) -> {
@@ -412,17 +416,44 @@ class WriteRouterTest {
                     ? healed.thenCompose(_ -> primaries.handle(from, request))
                     : CompletableFuture.failedFuture(new UnreachableException("refused", false));
         });
-        var reply =
-                router.find(catalog.index(), shard, new Matches.OfQuery("{\"match_all\":{}}", null, 0), Duration.ZERO);
-        Thread.sleep(2_500);
+        var reply = findAll(Age.NONE);
         send(index("new", "{}")).join();
-        Primary.Capture capture = primary.capture();
-        storage.serve(new CheckpointId(term, 1), capture.snapshot());
+        publish();
+        Thread.sleep(20);
         healed.complete(null);
 
-        var chosen = (ShardReply.Chosen) reply.join();
-        assertThat(chosen.matches().cursor().next(9)).containsExactly(0L, 1L);
-        assertThat(chosen.matches().upTo(chosen.lastSeqNo()).cursor().next(9)).containsExactly(0L);
+        assertThat(chosen(reply)).containsExactly(0L);
+    }
+
+    @Test
+    void aQueryWaitsForThePrimarysCopyToOpenWhatIsPublished() throws Exception {
+        publish();
+        send(index("x", "{}")).join();
+        Primary.Capture capture = primary.capture();
+        primary.onPublished();
+        Thread.sleep(200);
+        var reply = findAll(Age.NONE);
+        Thread.sleep(200);
+        serve(capture);
+        assertThat(chosen(reply)).containsExactly(0L);
+    }
+
+    private CompletableFuture<ShardReply> findAll(Age age) {
+        return router.find(catalog.index(), shard, new Matches.OfQuery("{\"match_all\":{}}", null, 0), age);
+    }
+
+    private static List<Long> chosen(CompletableFuture<ShardReply> reply) {
+        return ((ShardReply.Chosen) reply.join()).matches().cursor().next(9);
+    }
+
+    private void publish() throws IOException {
+        Primary.Capture capture = primary.capture();
+        primary.onPublished();
+        serve(capture);
+    }
+
+    private void serve(Primary.Capture capture) throws IOException {
+        storage.serve(new CheckpointId(term, ++checkpoints), capture.snapshot());
         capture.release().run();
     }
 
@@ -541,24 +572,37 @@ class WriteRouterTest {
     }
 
     @Test
-    void aPrimaryThatIsYoungerThanAQueryChoosesNothingThatItHasInherited() throws IOException {
+    void aPrimaryThatIsYoungerThanAQueryChoosesNothingThatItHasInherited() throws Exception {
+        long begun = Clock.SYSTEM.millis();
         send(index("x", "{}")).join();
         primary.close();
         promote("b");
         assign("b");
-        Primary.Capture capture = primary.capture();
-        storage.serve(new CheckpointId(term, 1), capture.snapshot());
-        Function<Duration, ShardReply> find =
-                age -> router.find(catalog.index(), shard, new Matches.OfQuery("{\"match_all\":{}}", null, 0), age)
-                        .join();
+        publish();
 
-        assertThat(find.apply(Duration.ZERO)).isInstanceOf(ShardReply.Chosen.class);
-        assertThat(((ShardReply.Done) find.apply(Duration.ofSeconds(25))).outcomes())
-                .singleElement()
+        long age = Clock.SYSTEM.millis() - begun;
+        assertThat(findAll(new Age(age, age)))
+                .failsWithin(Duration.ofSeconds(20))
+                .withThrowableThat()
+                .havingCause()
                 .isInstanceOfSatisfying(
-                        Outcome.Failed.class,
-                        failed -> assertThat(failed.cause().status()).isEqualTo(503));
-        capture.release().run();
+                        SluiceException.class, e -> assertThat(e.status()).isEqualTo(503));
+        assertThat(chosen(findAll(Age.NONE))).containsExactly(0L);
+    }
+
+    @Test
+    void aNewPrimaryChoosesWhatItsCopyServedBeforeTheQueryBegan() throws Exception {
+        send(index("x", "{}")).join();
+        publish();
+        Thread.sleep(200);
+        long begun = Clock.SYSTEM.millis();
+        primary.close();
+        promote("b");
+        assign("b");
+        publish();
+
+        long age = Clock.SYSTEM.millis() - begun;
+        assertThat(chosen(findAll(new Age(age, age)))).containsExactly(0L);
     }
 
     /** Replaces the router with one that reads one of its two clocks from the supplier. */
