@@ -97,6 +97,8 @@ class SlowSearchTest {
         CompletableFuture<Void> end = new CompletableFuture<>();
         rig.node("b1").gate = action -> action.name().equals(QUERY) ? end : CompletableFuture.allOf();
         rig.node("b1").received.clear();
+        // A copy that has not moved on needs no hold, so the calls that renew it may be lost.
+        if (!changed) rig.node("a1").gate = action -> action.name().equals(QUERY) ? CompletableFuture.allOf() : end;
         CompletableFuture<RestResponse> coming = client.send("search", ONE_COPY_EACH, TWO_ROUNDS);
         Thread.sleep(500);
         publishIf(changed);
