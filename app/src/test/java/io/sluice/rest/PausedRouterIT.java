@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -29,8 +30,8 @@ final class PausedRouterIT {
         String router = otherThan(primary);
         cluster.callOn(primary, "PUT", "/items/_doc/old?refresh=true", "{}").ok();
         String query = "{\"query\": {\"match_all\": {}}}";
-        URI url = URI.create(cluster.url(router).toString());
-        try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+        URI url = URI.create(cluster.url(router));
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), url.getPort())) {
             cluster.pause(router);
             socket.getOutputStream()
                     .write(("POST /items/_delete_by_query HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n"

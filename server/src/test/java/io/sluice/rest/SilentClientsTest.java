@@ -106,8 +106,15 @@ class SilentClientsTest {
 
     @Test
     void aChunkOrTrailerThatCannotBeReadGetsAnAnswer() throws IOException {
-        String begun = "POST /work HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n"
-                + "Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n";
+        String begun = """
+                POST /work HTTP/1.1\r
+                Host: x\r
+                Content-Type: application/json\r
+                Transfer-Encoding: chunked\r
+                \r
+                2\r
+                {}\r
+                """;
         assertThat(ask(open(""), begun + "0\r\n" + "a:\r\n".repeat(RestServer.MAX_HEADERS) + "\r\n"))
                 .startsWith("HTTP/1.1 431");
         assertThat(ask(open(""), begun + "zz\r\n")).startsWith("HTTP/1.1 400");
@@ -118,7 +125,8 @@ class SilentClientsTest {
         Security security = SecurityFiles.generate(folder.resolve("security"), List.of());
         var options = new RestServer.Options("127.0.0.1", 0, security, budget, Duration.ZERO, MAX_CONNECTIONS);
         try (RestServer secured = RestServer.start(vertx, options, List.of(), Metrics.newRegistry(), () -> true)) {
-            for (int i = 0; i <= MAX_CONNECTIONS; i++) sockets.add(new Socket("127.0.0.1", secured.port()));
+            for (int i = 0; i <= MAX_CONNECTIONS; i++)
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), secured.port()));
             // A handshake is given up after 10 s in any case.
             sockets.getFirst().setSoTimeout(8_000);
             sockets.getFirst().getInputStream().readAllBytes();

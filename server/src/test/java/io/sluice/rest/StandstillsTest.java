@@ -63,7 +63,7 @@ class StandstillsTest {
         tick.run();
         for (int second = 0; second < 40; second++) {
             now += 1_000;
-            underWay.getAsLong();
+            var _ = underWay.getAsLong();
         }
         waiting.forEach(Runnable::run);
         assertThat(standstills.onRequest().getAsLong()).isEqualTo(40_000);
