@@ -2,7 +2,6 @@ package io.sluice.index;
 
 import io.sluice.id.CheckpointId;
 import io.sluice.index.reader.CheckpointReader;
-import io.sluice.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
@@ -26,7 +25,7 @@ final class Views {
 
     private volatile @Nullable View current;
 
-    private record Advance(long maxSeqNo, long millis) {}
+    private record Advance(long maxSeqNo, long nanos) {}
 
     Views(Consumer<CheckpointReader> release, Consumer<Throwable> onReadFailure) {
         this.release = release;
@@ -55,7 +54,7 @@ final class Views {
         synchronized (advances) {
             if (!advances.isEmpty() && advances.getLast().maxSeqNo() >= maxSeqNo) return;
             if (advances.size() == ADVANCES_KEPT) advances.removeFirst();
-            advances.add(new Advance(maxSeqNo, Clock.SYSTEM.millis()));
+            advances.add(new Advance(maxSeqNo, System.nanoTime()));
         }
     }
 
@@ -63,7 +62,7 @@ final class Views {
         synchronized (advances) {
             return advances.stream()
                     .filter(advance -> advance.maxSeqNo() >= seqNo)
-                    .mapToLong(advance -> Clock.SYSTEM.millis() - advance.millis())
+                    .mapToLong(advance -> (System.nanoTime() - advance.nanos()) / 1_000_000)
                     .findFirst()
                     .orElse(0);
         }
