@@ -141,6 +141,16 @@ final class DamagedRecordsIT {
         cluster.get("/hit/_doc/1").ok();
     }
 
+    /** Or {@code verify} would report it for as long as the snapshot is kept. */
+    @Test
+    void aDamagedListOfPinsIsWrittenAgain() {
+        cluster.call("PUT", "/_snapshot/bucket/before?wait_for_completion=true", "")
+                .ok();
+        String key = Keys.pinList(Keys.snapshotOf(keys(Keys.SNAPSHOTS).getFirst()));
+        byte[] whole = restartWithDamaged(key);
+        eventually(() -> assertThat(store.get(key).join().bytes()).isEqualTo(whole));
+    }
+
     private List<String> shardObjects() {
         return keys(Keys.SHARDS).stream()
                 .filter(key -> key.contains("/segments/"))

@@ -1,5 +1,6 @@
 package io.sluice.snapshot;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Envelope;
@@ -26,6 +27,16 @@ public record PinList(List<String> keys) {
         if (blob == null) return null;
         return fibers.call(
                 () -> Stored.of(Keys.pinList(uuid), blob, PinList::decode).value());
+    }
+
+    /** For fibers only. */
+    static boolean isDamaged(Fibers fibers, Requests requests, String uuid) {
+        try {
+            var _ = read(fibers, requests, uuid);
+            return false;
+        } catch (CorruptDataException _) {
+            return true;
+        }
     }
 
     public byte[] encode() {

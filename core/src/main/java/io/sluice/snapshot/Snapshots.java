@@ -38,6 +38,7 @@ public final class Snapshots {
 
     private static final long STORE_PATIENCE_MILLIS = 30_000;
     private static final long ORPHANS_EVERY_MILLIS = 5_000;
+    private static final int MOST_ROUNDS_TO_READ_ALL_PINS = 60;
 
     private final Fibers fibers;
     private final Bucket bucket;
@@ -184,16 +185,17 @@ public final class Snapshots {
         Chores<String> chores = requests.chores(0, graceMillis);
         Chores<String> lists = requests.chores(Chores.SHORT_MILLIS, graceMillis);
         Deletions deletions = requests.deletions();
-        for (long sweptAt = fibers.millis(); ; ) {
+        for (long sweptAt = fibers.millis(), rounds = 0; ; ) {
             fibers.sleep(ORPHANS_EVERY_MILLIS);
             if (!isController.getAsBoolean()) continue;
             jobs.endOrphans();
             if (fibers.millis() - sweptAt < graceMillis) continue;
             sweptAt = fibers.millis();
+            long round = rounds++;
             chores.run("snapshots", () -> {
                 List<String> keys = requests.list(Keys.SNAPSHOTS);
                 sweep(keys, deletions);
-                addPinLists(Set.copyOf(keys), requests, lists);
+                mendPinLists(Set.copyOf(keys), round, requests, lists);
             });
         }
     }
@@ -204,13 +206,21 @@ public final class Snapshots {
         if (!unlisted.isEmpty()) deletions.delete(unlisted(unlisted, fibers.await(catalogs.refresh())));
     }
 
-    private void addPinLists(Set<String> keys, Requests requests, Chores<String> lists) {
-        for (SnapshotEntry entry : catalogs.current().holds().snapshots()) {
-            String uuid = entry.uuid();
-            if (entry.state() == SnapshotEntry.State.SUCCESS && !keys.contains(Keys.pinList(uuid)))
-                lists.run(
-                        uuid,
-                        () -> PinList.store(fibers, requests, uuid, SnapshotContent.read(fibers, requests, uuid)));
+    /** Stores the lists of pins that are missing, and those among this round's share that are damaged. Nothing else reads them. */
+    private void mendPinLists(Set<String> keys, long round, Requests requests, Chores<String> lists) {
+        List<String> uuids = catalogs.current().holds().snapshots().stream()
+                .filter(entry -> entry.state() == SnapshotEntry.State.SUCCESS)
+                .map(SnapshotEntry::uuid)
+                .toList();
+        int turns = Math.min(uuids.size(), MOST_ROUNDS_TO_READ_ALL_PINS);
+        for (int i = 0; i < uuids.size(); i++) {
+            String uuid = uuids.get(i);
+            boolean listed = keys.contains(Keys.pinList(uuid));
+            if (listed && i % turns != round % turns) continue;
+            lists.run(uuid, () -> {
+                if (!listed || PinList.isDamaged(fibers, requests, uuid))
+                    PinList.store(fibers, requests, uuid, SnapshotContent.read(fibers, requests, uuid));
+            });
         }
     }
 
