@@ -1,6 +1,6 @@
-"""A restarted node reads all its files before it serves, so one with tens of gigabytes takes over 10 s.
+"""A restarted node reads its segments of under 16 MiB, and those of earlier releases, before it serves. Tens of gigabytes of them take over 10 s.
 
-The bytes that it has read stand in for that time. CONTROL=1 leaves the index empty.
+The bytes that it has read stand in for that time. CONTROL=1 puts the same documents in one large segment.
 """
 
 import base64
@@ -9,6 +9,7 @@ import os
 from harness import CONTROL, QUICK, Cluster, until, verdict
 
 MEGABYTES = 120
+SHARDS = 1 if CONTROL else 20
 
 
 def megabytes_read_by_a_restart():
@@ -31,10 +32,13 @@ with Cluster("--nodes", 1, *QUICK) as c:
     c.ok(
         "PUT",
         "/items",
-        {"settings": {"number_of_replicas": 0}, "mappings": {"dynamic": False}},
+        {
+            "settings": {"number_of_shards": SHARDS, "number_of_replicas": 0},
+            "mappings": {"dynamic": False},
+        },
     )
     when_empty = megabytes_read_by_a_restart()
-    for number in range(0 if CONTROL else MEGABYTES):
+    for number in range(MEGABYTES):
         write(number)
     c.ok("POST", "/items/_forcemerge?max_num_segments=1")
     c.ok("POST", "/items/_refresh")

@@ -8,6 +8,6 @@
 
 **Fix.** The records are gone, and a restart reads each file before it uses it. Old records are deleted as strays. The lead that a bucket put back could meet a record of the same name was wrong, since a record held the file's checksum.
 
-**Cost.** A restart serves later, by the time that the disk takes to read the node's large files. A node with tens of gigabytes no longer serves within 10 s.
+**Cost.** A restart serves later, by the time that the disk takes to read the node's large files. A node with tens of gigabytes no longer serves within 10 s. [That is since undone](restart-reads-every-file.md) for large segments whose every read is checked.
 
-**Test.** `LocalFilesTest.aLargeFileIsReadWholeBeforeARestartUsesIt`. `known-issues/restart-reads-every-file.py` shows the cost.
+**Test.** `LocalFilesTest.aLargeFileIsReadWholeBeforeARestartUsesIt`.

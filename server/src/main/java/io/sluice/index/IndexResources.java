@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 public final class IndexResources implements AutoCloseable {
     private static final int MAX_QUEUED_RELEASES = 4096;
     private static final int AUDITS_A_CHECK_LASTS = 30;
+    private static final int AUDITS_LEFT_TO_A_RESTART = 5;
 
     private final Limits limits;
     private final MergeLanes mergeLanes;
@@ -74,7 +75,9 @@ public final class IndexResources implements AutoCloseable {
         long pause = limits.auditInterval().toMillis();
         watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);
         watcher.scheduleWithFixedDelay(room::retryAll, pause, pause, TimeUnit.MILLISECONDS);
-        scrubber.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::scrub), pause, pause, TimeUnit.MILLISECONDS);
+        Duration grace = limits.auditInterval().multipliedBy(AUDITS_LEFT_TO_A_RESTART);
+        scrubber.scheduleWithFixedDelay(
+                () -> audits.forEach(audit -> audit.scrub(grace)), pause, pause, TimeUnit.MILLISECONDS);
         Duration trusted = limits.auditInterval().multipliedBy(AUDITS_A_CHECK_LASTS);
         patrol.scheduleWithFixedDelay(
                 () -> audits.forEach(audit -> audit.patrol(trusted)), pause, pause, TimeUnit.MILLISECONDS);
@@ -127,8 +130,13 @@ public final class IndexResources implements AutoCloseable {
      * Sizes and intervals that only tests and benchmarks change.
      *
      * @param pagedInBytes segments of this size or more are read into memory ahead of a copy's first searches
+     * @param unreadFromBytes segments of this size or more are served after a restart without being read first
      */
-    record Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval) {
+    record Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval, long unreadFromBytes) {
+        Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval) {
+            this(pagedInBytes, maxSegmentBytes, auditInterval, 16 << 20);
+        }
+
         static Limits standard() {
             return new Limits(32 << 20, 5L << 30, Duration.ofSeconds(2));
         }

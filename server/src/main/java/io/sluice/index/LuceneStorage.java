@@ -55,7 +55,7 @@ public final class LuceneStorage implements ShardStorage {
         this.resources = resources;
         this.onDamage = onDamage;
         this.folder = new ShardFolder(path, resources.releaser());
-        this.intake = new FileIntake(folder);
+        this.intake = new FileIntake(folder, resources.limits().unreadFromBytes());
         this.audit = new FileAudit(folder, this::withdraw);
         this.cores = new SegmentCores(folder, resources.segmentMemory());
         this.views = new Views(reader -> release(List.of(reader)), audit::doubtAll);

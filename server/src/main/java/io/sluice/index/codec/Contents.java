@@ -38,6 +38,16 @@ record Contents(Map<String, Part> parts, byte[] unpacked) {
         return DESCRIPTIONS.contains(String.valueOf(IndexFileNames.getExtension(part)));
     }
 
+    /** Where in the file they start, or -1 if it does not end as a segment's does. */
+    static long startIn(IndexInput in) throws IOException {
+        long end = in.length() - AFTER_BYTES;
+        if (end < 0) return -1;
+        in.seek(end);
+        int packedLength = in.readInt();
+        int length = in.readInt();
+        return in.readInt() == checkOf(packedLength, length) && packedLength >= 0 ? end - packedLength : -1;
+    }
+
     static Contents readFrom(IndexInput in) throws IOException {
         long end = in.length() - AFTER_BYTES;
         in.seek(end);

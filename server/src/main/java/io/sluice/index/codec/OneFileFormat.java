@@ -14,7 +14,6 @@ import org.apache.lucene.store.ChecksumIndexInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
-import org.apache.lucene.store.IndexOutput;
 
 /**
  * Puts all of a segment in one file, where Lucene makes three. Each costs every copy a creation, a mapping and a deletion,
@@ -51,7 +50,7 @@ final class OneFileFormat extends CompoundFormat {
     @Override
     public void write(Directory directory, SegmentInfo segment, IOContext context) throws IOException {
         Contents.Builder contents = new Contents.Builder();
-        try (IndexOutput out = directory.createOutput(fileOf(segment.name), context)) {
+        try (BodyChecksum.Output out = new BodyChecksum.Output(directory.createOutput(fileOf(segment.name), context))) {
             CodecUtil.writeIndexHeader(out, NAME, VERSION, segment.getId(), "");
             for (String part : new TreeSet<>(segment.files())) {
                 try (ChecksumIndexInput in = directory.openChecksumInput(part)) {
@@ -69,6 +68,7 @@ final class OneFileFormat extends CompoundFormat {
             byte[] description = NamedSegmentInfos.describeAsOneFile(segment);
             contents.placeFor(NamedSegmentInfos.fileOf(segment.name), description.length, out)
                     .writeBytes(description, description.length);
+            out.endBody();
             contents.writeTo(out);
             CodecUtil.writeFooter(out);
         }

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds damage to a shard's files while it runs. {@link #watch} is cheap and sees whatever went through the file
- * system, or a read has found. What the disk did by itself is seen by {@link #scrub}, which reads the files that a failed read put in doubt,
- * and by {@link #patrol}, which slowly reads them all. Each runs on one thread for the whole node.
+ * system, or a read has found. What the disk did by itself is seen by {@link #scrub}, which reads the files that a failed read put in doubt
+ * or a restart left unread, and by {@link #patrol}, which slowly reads them all. Each runs on one thread for the whole node.
  */
 public final class FileAudit {
     private static final Logger LOG = LoggerFactory.getLogger(FileAudit.class);
@@ -44,9 +44,11 @@ public final class FileAudit {
         });
     }
 
-    public void scrub() {
+    /** A file that a restart left unread first waits out the grace, so that the restart has the disk to itself. */
+    public void scrub(Duration grace) {
         forEachFile(file -> {
-            if (!file.needsChecksum) return;
+            boolean due = file.unread && System.nanoTime() - file.checkedAtNanos >= grace.toNanos();
+            if (!due && !file.needsChecksum) return;
             file.needsChecksum = false;
             verifyOnDisk(file, SCRUB_PAUSE);
         });
@@ -55,7 +57,8 @@ public final class FileAudit {
     /** Checks the files that have not been checked for that long. */
     public void patrol(Duration trusted) {
         forEachFile(file -> {
-            if (System.nanoTime() - file.checkedAtNanos >= trusted.toNanos()) verifyOnDisk(file, PATROL_PAUSE);
+            if (!file.unread && System.nanoTime() - file.checkedAtNanos >= trusted.toNanos())
+                verifyOnDisk(file, PATROL_PAUSE);
         });
     }
 
@@ -96,6 +99,7 @@ public final class FileAudit {
         FileStamp stamp = FileStamp.of(file.path);
         if (!matches.get()) throw new IOException("wrong length or checksum");
         file.stamp = stamp;
+        file.unread = false;
         file.checkedAtNanos = System.nanoTime();
     }
 

@@ -22,6 +22,7 @@ public final class FileIntake {
     private static final long RECORD_EVERY_BYTES = 8 << 20;
 
     private final ShardFolder folder;
+    private final long unreadFromBytes;
 
     /** The files being checked or downloaded. */
     private final Map<String, Activity> busy = new HashMap<>();
@@ -37,7 +38,9 @@ public final class FileIntake {
 
     private record Progress(IndexFile file, List<StripeProgress> stripes) {}
 
-    public FileIntake(ShardFolder folder) {
+    /** @param unreadFromBytes the size from which a segment that a restart finds is used without being read first */
+    public FileIntake(ShardFolder folder, long unreadFromBytes) {
+        this.unreadFromBytes = unreadFromBytes;
         this.folder = folder;
     }
 
@@ -74,8 +77,14 @@ public final class FileIntake {
         folder.discard(file.name());
     }
 
-    /** The whole file is read, however large: rot changes neither its length nor its change time. */
+    /** Rot changes neither length nor change time, so a file is read whole unless each later read of it will be checked. */
     private boolean adopt(IndexFile file, Path path) throws IOException {
+        if (file.length() >= unreadFromBytes
+                && file.name().endsWith(SegmentFiles.DATA)
+                && WholeFile.wasWrittenAs(path, file)) {
+            folder.markWhole(file, true);
+            return true;
+        }
         boolean right = WholeFile.matches(path, file, bytesChecked::addAndGet);
         if (right) folder.markWhole(file);
         return right;

@@ -47,7 +47,7 @@ public final class FileRangeStream extends BulkInputStream {
 
     private boolean isIntact() throws IOException {
         if (checksum != null) return (int) checksum.getValue() == file.file.checksum();
-        return FileStamp.of(file.path).equals(file.stamp) || WholeFile.matches(file.path, file.file);
+        return (!file.unread && FileStamp.of(file.path).equals(file.stamp)) || WholeFile.matches(file.path, file.file);
     }
 
     private IOException damaged(String how) {

@@ -162,10 +162,15 @@ public final class ShardFolder {
     }
 
     /** Declares a file on disk whole. */
-    public synchronized WholeFile markWhole(IndexFile file) throws IOException {
+    public WholeFile markWhole(IndexFile file) throws IOException {
+        return markWhole(file, false);
+    }
+
+    synchronized WholeFile markWhole(IndexFile file, boolean unread) throws IOException {
         ensureOpen();
         Path filePath = pathOf(file.name());
         WholeFile added = new WholeFile(file, filePath, FileStamp.of(filePath));
+        added.unread = unread;
         unproven.remove(file.name());
         whole.put(file.name(), added);
         return added;

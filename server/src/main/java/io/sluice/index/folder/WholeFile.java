@@ -1,5 +1,6 @@
 package io.sluice.index.folder;
 
+import io.sluice.index.codec.BodyChecksum;
 import io.sluice.shard.IndexFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -32,6 +33,9 @@ public final class WholeFile {
     /** A read found damage in it, which may be in the page cache alone. */
     volatile boolean failedARead;
 
+    /** A restart found it, and nothing has read all of it since. */
+    volatile boolean unread;
+
     volatile boolean needsChecksum;
     volatile boolean downloaded;
 
@@ -43,6 +47,14 @@ public final class WholeFile {
 
     public boolean wasDownloaded() {
         return downloaded;
+    }
+
+    /** Reads only the end of a segment's file. If it says so, every read of the file is checked, and none need come first. */
+    static boolean wasWrittenAs(Path path, IndexFile file) throws IOException {
+        try (Directory folder = new NIOFSDirectory(Objects.requireNonNull(path.getParent()), NoLockFactory.INSTANCE);
+                IndexInput in = folder.openInput(file.name(), IOContext.READONCE)) {
+            return BodyChecksum.wasWrittenWith(in, file.checksum());
+        }
     }
 
     /** Reads the whole file. */

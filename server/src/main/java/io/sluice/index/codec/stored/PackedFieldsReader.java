@@ -61,11 +61,18 @@ final class PackedFieldsReader extends StoredFieldsReader {
             boolean checked = version > PackedFieldsFormat.UNCHECKED_VERSION;
             if (!checked) in = NotedBlocks.openPart(in, segment.getId(), PackedFieldsFormat.fileOf(segment));
             CodecUtil.retrieveChecksum(in);
-            in.seek(in.length() - CodecUtil.footerLength() - Long.BYTES);
+            long end = in.length() - CodecUtil.footerLength() - Long.BYTES;
+            in.seek(end);
             long trailerStart = in.readLong();
+            // These numbers have no checksum, and a wrong one must not decide how much is allocated or read.
+            if (trailerStart < 0 || trailerStart > end) throw damaged("the trailer", in);
             in.seek(trailerStart);
             long offsetsStart = in.readVLong();
-            byte[] bytes = readValue(in, in.readVInt(), checked);
+            int length = in.readVInt();
+            if (length != end - in.getFilePointer() - (checked ? Integer.BYTES : 0)
+                    || offsetsStart < 0
+                    || offsetsStart > trailerStart) throw damaged("the trailer", in);
+            byte[] bytes = readValue(in, length, checked);
             Dictionary dictionary = bytes.length == 0 ? DictionaryFiles.open(segment) : Dictionary.of(bytes);
             return new PackedFieldsReader(
                     in,
