@@ -2,6 +2,7 @@ package io.sluice.query;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.Impacts;
 import org.apache.lucene.index.ImpactsEnum;
@@ -16,22 +17,29 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** A segment that shows a {@link PhraseWatch} the positions that are read from it. */
-final class WatchedPositions extends FilterLeafReader {
+public final class WatchedPositions extends FilterLeafReader {
     /** A term that repeats no more than this in a whole segment is soon matched by any phrase. */
     private static final int FEW_REPEATS = 64;
 
-    private final PhraseWatch watch;
+    private final Supplier<PhraseWatch.Scan> scans;
 
-    private WatchedPositions(LeafReader segment, PhraseWatch watch) {
+    private WatchedPositions(LeafReader segment, Supplier<PhraseWatch.Scan> scans) {
         super(segment);
-        this.watch = watch;
+        this.scans = scans;
+    }
+
+    /** For one thread. The check is run now and then, and throws to stop the work. */
+    public static LeafReader checking(LeafReader segment, Runnable check) {
+        PhraseWatch.Scan scan = PhraseWatch.ofPlainPhrase(_ -> check.run()).scan();
+        return new WatchedPositions(segment, () -> scan);
     }
 
     /** It holds nothing, and must not be closed. */
     static IndexReader of(IndexReader reader, PhraseWatch watch) throws IOException {
         List<LeafReaderContext> segments = reader.leaves();
         IndexReader[] watched = new IndexReader[segments.size()];
-        for (LeafReaderContext segment : segments) watched[segment.ord] = new WatchedPositions(segment.reader(), watch);
+        for (LeafReaderContext segment : segments)
+            watched[segment.ord] = new WatchedPositions(segment.reader(), watch::scan);
         return new MultiReader(watched);
     }
 
@@ -42,7 +50,7 @@ final class WatchedPositions extends FilterLeafReader {
         return new FilterTerms(terms) {
             @Override
             public TermsEnum iterator() throws IOException {
-                return new WatchedTerms(super.iterator(), watch.scan());
+                return new WatchedTerms(super.iterator(), scans.get());
             }
         };
     }

@@ -13,12 +13,14 @@ import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
@@ -191,7 +193,29 @@ class HighlightTest {
         return marks(schema, field, new TermQuery(new Term(field, word)), source);
     }
 
+    @Test
+    void theWorkOnOneTextChecksIn() throws IOException {
+        var prefixes = new BooleanQuery.Builder();
+        for (int i = 0; i < 100; i++) prefixes.add(new PrefixQuery(new Term("t", "x" + i)), BooleanClause.Occur.SHOULD);
+        Query phrase = new PhraseQuery("t", Collections.nCopies(100, "ha").toArray(String[]::new));
+        assertThat(checksFor(phrase, 1_000)).isGreaterThan(50);
+        assertThat(checksFor(prefixes.build(), 1_000)).isGreaterThan(50);
+        assertThat(checksFor(new TermQuery(new Term("t", "x")), 100_000)).isGreaterThan(50);
+    }
+
+    private static long checksFor(Query query, int words) throws IOException {
+        Schema schema = Schema.of(Json.object(), (ObjectNode) json("{'properties':{'t':{'type':'text'}}}"));
+        LongAdder checks = new LongAdder();
+        marks(schema, "t", query, "{'t':'" + "ha ".repeat(words) + "'}", checks::increment);
+        return checks.sum();
+    }
+
     private static List<String> marks(Schema schema, String field, Query query, String source) throws IOException {
+        return marks(schema, field, query, source, () -> {});
+    }
+
+    private static List<String> marks(Schema schema, String field, Query query, String source, Runnable check)
+            throws IOException {
         var highlighter = new Highlighter(
                 SearchRequest.parse(Options.of("search", json("{'highlight':{'fields':{'" + field + "':{}}}}")))
                         .contents()
@@ -199,7 +223,7 @@ class HighlightTest {
                 schema,
                 _ -> query);
         return highlighter
-                .highlight(Json.toBytes(json(source)), () -> {}, _ -> {})
+                .highlight(Json.toBytes(json(source)), check, _ -> {})
                 .path(field)
                 .valueStream()
                 .map(JsonNode::asText)

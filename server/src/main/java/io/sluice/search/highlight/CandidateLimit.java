@@ -28,18 +28,22 @@ final class CandidateLimit extends AnalyzerWrapper {
     private static final int FREE_TOKENS = 200_000;
 
     private static final int MAX_CANDIDATES = 300_000;
+    private static final int TOKENS_BETWEEN_CHECKS = 1_024;
 
     private final Analyzer analyzer;
     private final Query wanted;
+    private final Runnable check;
     private final Set<BytesRef> terms = new HashSet<>();
     private final List<ByteRunAutomaton> patterns = new ArrayList<>();
     private long tokens;
     private int candidates;
 
-    CandidateLimit(Analyzer analyzer, Query wanted) {
+    /** @param check is run now and then, and throws to stop the work */
+    CandidateLimit(Analyzer analyzer, Query wanted, Runnable check) {
         super(PER_FIELD_REUSE_STRATEGY);
         this.analyzer = analyzer;
         this.wanted = wanted;
+        this.check = check;
     }
 
     static SluiceException tooManyMatches(String field) {
@@ -60,6 +64,7 @@ final class CandidateLimit extends AnalyzerWrapper {
             public boolean incrementToken() throws IOException {
                 if (!input.incrementToken()) return false;
                 if (++tokens == FREE_TOKENS) learnWanted();
+                if (tokens % TOKENS_BETWEEN_CHECKS == 0) check.run();
                 if (tokens > FREE_TOKENS && isWanted(term.getBytesRef()) && ++candidates > MAX_CANDIDATES)
                     throw tooManyMatches(field);
                 return true;

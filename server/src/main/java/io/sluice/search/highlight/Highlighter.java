@@ -83,7 +83,7 @@ public final class Highlighter {
     }
 
     /**
-     * The fragments by field name. A field that has none is left out. The check is run before each field, and the claim is told what
+     * The fragments by field name. A field that has none is left out. The check is run now and then, and the claim is told what
      * each fragment takes. Either may stop the work.
      */
     public ObjectNode highlight(byte[] source, Runnable check, LongConsumer claim) throws IOException {
@@ -102,7 +102,7 @@ public final class Highlighter {
                         "a hit's [" + target.field().name() + "] has more than the " + MAX_TEXT_LENGTH
                                 + " characters that can be highlighted");
             }
-            Passage[] matches = matches(target, text);
+            Passage[] matches = matches(target, text, check);
             int perMatch = LENGTH_PER_MATCH
                     + target.options().preTag().length()
                     + target.options().postTag().length();
@@ -126,19 +126,17 @@ public final class Highlighter {
         return field instanceof MappedKeyword keyword && keyword.isTooLong(value.asText()) ? null : value.asText();
     }
 
-    private Passage[] matches(Target target, String text) throws IOException {
+    private Passage[] matches(Target target, String text, Runnable check) throws IOException {
         Highlight options = target.options();
         try (Analyzer ofFields = schema.offsetAnalyzer();
-                Analyzer analyzer = new CandidateLimit(ofFields, target.wanted())) {
+                Analyzer analyzer = new CandidateLimit(ofFields, target.wanted(), check)) {
             UnifiedHighlighter.Builder builder = UnifiedHighlighter.builderWithoutSearcher(analyzer)
                     .withBreakIterator(WholeBreakIterator::new)
                     .withFormatter(UNFORMATTED)
                     .withMaxNoHighlightPassages(0)
-                    // OpenSearch marks each word of a phrase by itself.
-                    .withWeightMatches(false)
                     .withMaskedFieldsFunc(_ -> Set.copyOf(options.matchedFields()));
             if (!options.requireFieldMatch()) builder.withFieldMatcher(_ -> true);
-            Object found = builder.build()
+            Object found = new StoppableHighlighter(builder, check)
                     .highlightWithoutSearcher(target.field().name(), target.wanted(), text, MAX_TEXT_LENGTH);
             return found instanceof Passage[] passages ? passages : new Passage[0];
         }
