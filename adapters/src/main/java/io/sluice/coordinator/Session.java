@@ -1,5 +1,6 @@
 package io.sluice.coordinator;
 
+import io.sluice.binary.Formats;
 import io.sluice.cluster.Registration;
 import io.sluice.security.Security;
 import io.sluice.transport.FailureTimers;
@@ -36,7 +37,9 @@ final class Session implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMillis(FailureTimers.STANDARD.session());
 
     static final String NODES = "/sluice/nodes";
-    private static final String ELECTION = "/sluice/election";
+
+    /** One for each format. A node of an earlier release that outlives an upgrade can lead nobody, and must not be elected for it. */
+    private static final String ELECTION = "/sluice/election-" + Formats.CURRENT;
 
     private final CuratorFramework client;
     private final Registration self;

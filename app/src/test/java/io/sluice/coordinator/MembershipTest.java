@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,21 @@ class MembershipTest {
             eventually(() -> assertThat(old.expulsion()).isDone());
             assertThat(restarted.expulsion()).isNotDone();
         }
+    }
+
+    @Test
+    void aNodeOfAnEarlierReleaseDoesNotHoldUpTheElection() throws Exception {
+        coordinator(0, List.of());
+        CuratorFramework client = Session.newClient("127.0.0.1:" + ports.first(), null);
+        open.add(client);
+        client.start();
+        LeaderLatch old = new LeaderLatch(client, "/sluice/election", "old");
+        open.add(old);
+        old.start();
+        eventually(() -> assertThat(old.hasLeadership()).isTrue());
+
+        Membership upgraded = node("a", 1, 1);
+        eventually(() -> assertThat(upgraded.leads()).isTrue());
     }
 
     @Test
