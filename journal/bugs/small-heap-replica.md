@@ -1,11 +1,13 @@
-# Replicas on a node with a smaller heap than their primaries' stop serving (open)
+# Replicas on a node with a smaller heap than their primaries' stopped serving
 
 **Found by** a reading of the fix for [wide segments](wide-segments-end-node.md).
 
-**How it shows.** With 40 shards of 980 fields and four refreshes, 14 replicas on a node of 128 MB stopped serving, and said why. Their primaries, on a node of 1 GB, saw no reason to merge.
+**How it showed.** With 40 shards of 980 fields and four refreshes, 14 replicas on a node of 128 MB stopped serving, and said why. Their primaries, on a node of 1 GB, saw no reason to merge.
 
-**Cause.** A primary merges small segments early only when its own node is crowded.
+**Cause.** A primary merged small segments early only when its own node was crowded.
 
-**Not tried.** A copy's report could carry its node's crowding to the primary's merge policy. That would also let one small node slow every writer that it follows. Giving all nodes one heap avoids most of it.
+**Fix.** Each copy's report carries its node's crowding, and the primary merges by the worst that it has heard in the last 10 s. It holds no writes back for a replica, so a burst can still stop such a copy until the merges are published.
 
-**Test.** `known-issues/small-heap-replica.py`.
+**Cost.** A byte in each report. One crowded node makes the wide shards that it follows merge more often.
+
+**Test.** `SmallReplicaIT`.

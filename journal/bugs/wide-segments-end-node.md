@@ -11,7 +11,7 @@ same load shows about 460 bytes a field. `SegmentMemory` counts what is open on 
 into one, and past a quarter writes get a 429 until that has made room. Past half no more are opened, so a copy fails alone and its index can be
 deleted. Shards that take little are spared all three.
 
-A primary does not know how full its replicas' nodes are. One that holds far more copies than any primary's node is protected only by the last step.
+Primaries [later learned](small-heap-replica.md) how full their replicas' nodes are.
 
 **Cost.** Opening a segment interns its field names. On a crowded node small shards are merged more often.
 

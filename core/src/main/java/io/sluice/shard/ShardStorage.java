@@ -49,6 +49,14 @@ public interface ShardStorage {
         return () -> {};
     }
 
+    /** That of this node. It does not block. */
+    default Crowding crowding() {
+        return Crowding.NONE;
+    }
+
+    /** Tells a primary the worst of its copies' nodes, which only its merges can relieve. It does not block. */
+    default void onCopiesCrowding(Crowding worst) {}
+
     /** The oldest checkpoint that a reader still holds, or {@link CheckpointId#NONE}. It does not block. */
     CheckpointId oldestInUse();
 

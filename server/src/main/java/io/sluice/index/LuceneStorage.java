@@ -13,6 +13,7 @@ import io.sluice.index.reader.CheckpointReader;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.index.reader.SegmentCores;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.Crowding;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardStorage;
@@ -225,6 +226,16 @@ public final class LuceneStorage implements ShardStorage {
         // The caller asks again for as long as it wants the room, so the note lapses by itself.
         if (shortage != null) room.note("a merged segment of shard " + folder + " cannot be fetched: " + shortage);
         return room.claim(folder, bytes);
+    }
+
+    @Override
+    public Crowding crowding() {
+        return resources.segmentMemory().pressure();
+    }
+
+    @Override
+    public void onCopiesCrowding(Crowding worst) {
+        cores.memory().onCopiesCrowding(worst);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
+import io.sluice.shard.Crowding;
 import io.sluice.shard.Freshness;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
@@ -186,11 +187,16 @@ public final class Copy {
     CopyReport report() {
         CheckpointLoader current = loader;
         // However long its folder takes to open, it will load nothing older than it has heard of.
-        if (current == null) return new CopyReport(shard, latestId(), false, false, List.of());
+        if (current == null) return new CopyReport(shard, latestId(), false, false, Crowding.NONE, List.of());
         CheckpointId oldest =
                 applied == null ? current.loading() : current.storage().oldestInUse();
         return new CopyReport(
-                shard, oldest, proofs.serving(), isStarved(), current.merges().reports());
+                shard,
+                oldest,
+                proofs.serving(),
+                isStarved(),
+                current.storage().crowding(),
+                current.merges().reports());
     }
 
     /** Not across a takeover, whose writes are what the copy is waiting for. */

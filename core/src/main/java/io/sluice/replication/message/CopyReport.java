@@ -4,6 +4,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.shard.Crowding;
 import java.util.List;
 
 /**
@@ -14,13 +15,21 @@ import java.util.List;
  * @param merges the pending merges that it knows of
  */
 public record CopyReport(
-        ShardId shard, CheckpointId oldestInUse, boolean serving, boolean starved, List<MergeReport> merges) {
+        ShardId shard,
+        CheckpointId oldestInUse,
+        boolean serving,
+        boolean starved,
+        Crowding crowding,
+        List<MergeReport> merges) {
     public static byte[] encodeAll(List<CopyReport> reports) {
         return new Encoder()
                 .list(reports, (report, out) -> {
                     report.shard.writeTo(out);
                     report.oldestInUse.writeTo(out);
-                    out.flag(report.serving).flag(report.starved).list(report.merges, MergeReport::writeTo);
+                    out.flag(report.serving)
+                            .flag(report.starved)
+                            .number(report.crowding.ordinal())
+                            .list(report.merges, MergeReport::writeTo);
                 })
                 .toBytes();
     }
@@ -32,6 +41,7 @@ public record CopyReport(
                         CheckpointId.readFrom(in),
                         in.flag(),
                         in.flag(),
+                        in.choice(Crowding.values()),
                         in.list(MergeReport::readFrom)));
     }
 }

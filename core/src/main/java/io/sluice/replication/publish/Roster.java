@@ -4,6 +4,7 @@ import io.sluice.format.Owner;
 import io.sluice.id.CheckpointId;
 import io.sluice.replication.message.CopyReport;
 import io.sluice.replication.message.MergeReport;
+import io.sluice.shard.Crowding;
 import io.sluice.shard.Freshness;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -127,6 +128,15 @@ final class Roster {
                 .filter(node -> !node.equals(self) && heardWithin(node, Freshness.LIMIT_MILLIS, now))
                 .filter(node -> Objects.requireNonNull(heard.get(node)).report().serving())
                 .collect(Collectors.toSet());
+    }
+
+    /** The worst among the copies that are in touch. One that has stopped serving needs merges most. */
+    Crowding crowding(long now) {
+        return heard.values().stream()
+                .filter(last -> now - last.at() < Freshness.LIMIT_MILLIS)
+                .map(last -> last.report().crowding())
+                .max(Comparator.naturalOrder())
+                .orElse(Crowding.NONE);
     }
 
     /** The other nodes that are alive and have a copy, whether or not it serves. */

@@ -11,6 +11,7 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Signal;
 import io.sluice.shard.DeposedException;
 import io.sluice.shard.Primary;
+import io.sluice.shard.ShardStorage;
 import io.sluice.snapshot.PinnedShard;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +35,7 @@ public final class Tenure {
     private final Writer writer;
     private final ShardId shard;
     private final long term;
+    private final ShardStorage storage;
     private final Roster roster;
     private final Checkpoints checkpoints;
     private final Visibility visibility;
@@ -63,6 +65,7 @@ public final class Tenure {
         this.writer = writer;
         this.shard = claim.shard();
         this.term = claim.term();
+        this.storage = claim.storage();
         this.roster = new Roster(claim.base());
         this.checkpoints = new Checkpoints(node, shard, term, claim.storage(), claim.manifest(), roster, this::running);
         this.visibility = new Visibility(node, shard, roster);
@@ -234,6 +237,7 @@ public final class Tenure {
             roster.assign(assignment.copies(), name -> name.equals(node.name()) || layout.isAlive(name), node.now());
             if (departure.onAssignment(assignment)) wake.raise();
         }
+        storage.onCopiesCrowding(roster.crowding(node.now()));
         checkpoints.retention().advance(roster.oldestInUse(), node.now());
     }
 

@@ -6,6 +6,7 @@ import io.sluice.format.Owner;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.CopyReport;
+import io.sluice.shard.Crowding;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +62,9 @@ final class RosterTest {
 
     private void report(String node, long oldest) {
         roster.onReport(
-                node, new CopyReport(new ShardId("index", 0), new CheckpointId(1, oldest), true, false, List.of()), 0);
+                node,
+                new CopyReport(
+                        new ShardId("index", 0), new CheckpointId(1, oldest), true, false, Crowding.NONE, List.of()),
+                0);
     }
 }

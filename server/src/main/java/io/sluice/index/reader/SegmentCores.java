@@ -5,6 +5,7 @@ import io.sluice.index.folder.FolderDirectory;
 import io.sluice.index.folder.SearchedParts;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.ShardFolder;
+import io.sluice.shard.Crowding;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -81,7 +82,7 @@ public final class SegmentCores {
      * the heap that the segment takes, and loses what searches have cached of it, so only a crowded node does it.
      */
     boolean prefersOtherThan(SegmentReader core) {
-        if (memory.pressure() == SegmentMemory.Pressure.NONE) return false;
+        if (memory.pressure() == Crowding.NONE) return false;
         SegmentReader latest = known.get(core.getSegmentName());
         return latest != null && !shareCore(latest, core);
     }

@@ -1,6 +1,8 @@
 package io.sluice.index.reader;
 
 import io.sluice.error.SluiceException;
+import io.sluice.shard.Crowding;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,25 +28,19 @@ public final class SegmentMemory {
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicLong unflushedBytes = new AtomicLong();
 
-    public enum Pressure {
-        NONE,
-        CROWDED,
-        FULL
-    }
-
     public SegmentMemory(long heapBytes) {
         this.heapBytes = heapBytes;
     }
 
-    private Pressure pressure() {
+    public Crowding pressure() {
         long used = bytes.get();
-        if (used > heapBytes / 4 || used + unflushedBytes.get() > heapBytes / 16 * 5) return Pressure.FULL;
-        return used > heapBytes / 8 ? Pressure.CROWDED : Pressure.NONE;
+        if (used > heapBytes / 4 || used + unflushedBytes.get() > heapBytes / 16 * 5) return Crowding.FULL;
+        return used > heapBytes / 8 ? Crowding.CROWDED : Crowding.NONE;
     }
 
     /** Why writes are held back, if they are. */
     public @Nullable String problem() {
-        return pressure() == Pressure.FULL ? described("writes to wide indices wait for merges") : null;
+        return pressure() == Crowding.FULL ? described("writes to wide indices wait for merges") : null;
     }
 
     private String described(String outcome) {
@@ -58,15 +54,23 @@ public final class SegmentMemory {
         private final Set<IndexReader.CacheKey> counted = ConcurrentHashMap.newKeySet();
         private final AtomicLong own = new AtomicLong();
 
-        /** The node's, unless this shard has little part in it. */
-        public Pressure pressure() {
-            return own.get() < SLIGHT_BYTES ? Pressure.NONE : SegmentMemory.this.pressure();
+        private volatile Crowding ofCopies = Crowding.NONE;
+
+        /** The worst of this node's and those of the shard's other copies, unless the shard has little part in it. */
+        public Crowding pressure() {
+            if (own.get() < SLIGHT_BYTES) return Crowding.NONE;
+            return Collections.max(List.of(SegmentMemory.this.pressure(), ofCopies));
+        }
+
+        /** It leads to merges, and holds no writes back: those never wait for a replica. */
+        public void onCopiesCrowding(Crowding worst) {
+            ofCopies = worst;
         }
 
         /** Throws a 429 if there is none for a segment that may get that many fields. */
         public void requireRoomToWrite(int fields) {
             boolean slight = own.get() < SLIGHT_BYTES && (long) fields * BYTES_FOR_A_FIELD < SLIGHT_BYTES;
-            if (!slight && SegmentMemory.this.pressure() == Pressure.FULL)
+            if (!slight && SegmentMemory.this.pressure() == Crowding.FULL)
                 throw SluiceException.rejected(described("writes wait for merges"));
         }
 

@@ -1,6 +1,7 @@
 package io.sluice.index.writer;
 
 import io.sluice.index.reader.SegmentMemory;
+import io.sluice.shard.Crowding;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,16 +15,16 @@ import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
 import org.jspecify.annotations.Nullable;
 
-/** Merges a shard's small segments into one while {@link SegmentMemory open segments} crowd its node's heap. */
+/** Merges a shard's small segments into one while {@link SegmentMemory open segments} crowd the heap of a node that has a copy. */
 final class CrowdingMergePolicy extends FilterMergePolicy {
     /** Cheap enough to merge again after every other flush. */
     private static final long SMALL_BYTES = 4 << 20;
     /** Worth merging only because writes are waiting. */
     private static final long MIDDLING_BYTES = 256 << 20;
 
-    private final Supplier<SegmentMemory.Pressure> pressure;
+    private final Supplier<Crowding> pressure;
 
-    CrowdingMergePolicy(MergePolicy others, Supplier<SegmentMemory.Pressure> pressure) {
+    CrowdingMergePolicy(MergePolicy others, Supplier<Crowding> pressure) {
         super(others);
         this.pressure = pressure;
     }
@@ -32,12 +33,12 @@ final class CrowdingMergePolicy extends FilterMergePolicy {
     public @Nullable MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos segments, MergeContext context)
             throws IOException {
         MergeSpecification planned = super.findMerges(trigger, segments, context);
-        SegmentMemory.Pressure now = pressure.get();
-        if (now == SegmentMemory.Pressure.NONE) return planned;
+        Crowding now = pressure.get();
+        if (now == Crowding.NONE) return planned;
 
         Set<SegmentCommitInfo> taken = new HashSet<>(context.getMergingSegments());
         if (planned != null) planned.merges.forEach(merge -> taken.addAll(merge.segments));
-        boolean full = now == SegmentMemory.Pressure.FULL;
+        boolean full = now == Crowding.FULL;
         List<SegmentCommitInfo> chosen = below(SMALL_BYTES, segments, taken);
         if (full && chosen.size() < 2 && taken.isEmpty()) chosen = below(MIDDLING_BYTES, segments, taken);
         if (chosen.size() < (full ? 2 : 3)) return planned;

@@ -11,6 +11,7 @@ import io.sluice.index.reader.CheckpointReader;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.SegmentCores;
 import io.sluice.index.reader.SegmentMemory;
+import io.sluice.shard.Crowding;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import java.io.Closeable;
@@ -257,7 +258,7 @@ public final class ShardWriter implements Closeable {
 
     /** Call it now and then, since a shard that takes no writes plans no merges. It does not wait. */
     public void mergeIfCrowded() {
-        if (cores.memory().pressure() != SegmentMemory.Pressure.NONE) lucene.planMerges();
+        if (cores.memory().pressure() != Crowding.NONE) lucene.planMerges();
     }
 
     public MergeStats mergeStats() {
