@@ -9,6 +9,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.rest.RestResponse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,6 +129,18 @@ class OvertakenSearchTest {
         client.catalog.holdBack();
         deleteTheIndex();
         assertThat(client.search("index=it*", "").at("/_shards/total").asInt()).isZero();
+    }
+
+    @Test
+    void aPartialSearchThatHasNoTimeToStartAgainHasTimedOut() {
+        for (String node : List.of("a1", "b1"))
+            rig.node(node).gate = _ -> {
+                client.catalog.unansweredMillis = 1;
+                return CompletableFuture.failedFuture(SluiceException.indexNotFound("items"));
+            };
+        JsonNode answer = client.search(
+                "index=it*&allow_partial_search_results=true&timeout=1s&preference=_only_nodes:a1,b1", "");
+        assertThat(answer.path("timed_out").asBoolean()).isTrue();
     }
 
     @Test

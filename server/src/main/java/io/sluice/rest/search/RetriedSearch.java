@@ -90,15 +90,22 @@ final class RetriedSearch {
 
     /** Only the names can tell whether a 404 is due, since an alias may lead to another index by now. */
     private CompletableFuture<Answer> lookAgain(Search search) {
+        if (search.allowPartial() && !search.timeLeft().isPositive()) return runner.apply(search.outOfTime());
         if (!takeRetry(search))
             return CompletableFuture.failedFuture(new SluiceException(
                     503,
                     "search_phase_execution_exception",
                     "an index was deleted under the search, which had no try or no time left to start again"));
         // Another node may have been the first to hear of it.
+        CompletableFuture<Boolean> learnt = inTime(
+                searches.resolver().latest().thenApply(_ -> true),
+                search.started(),
+                () -> CompletableFuture.completedFuture(false));
         return Cancellable.then(
-                inTime(searches.resolver().latest(), search.started(), this::timeExceeded),
-                _ -> attempt(search.started()));
+                learnt,
+                inTime -> inTime
+                        ? attempt(search.started())
+                        : search.allowPartial() ? runner.apply(search.outOfTime()) : timeExceeded());
     }
 
     /** The gatherer keeps the timeout only once the shards are known. */
