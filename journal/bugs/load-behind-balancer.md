@@ -19,6 +19,6 @@ Our first fix asked about the pause as each batch was sent. An independent test 
 **Cost.** For 3 s after a pause of over 30 s, changes through that node get a 503.
 
 **What it rests on.** The node must read the waiting request's headers within those 3 s, and its monotonic clock must count the pause. A call that was already being
-written to a primary is bounded only by its `Postmark`, at two minutes.
+written to a primary [has a deadline of its own](write-held-on-a-link.md).
 
 **Test.** `WriteRouterTest.aWriteThatMayHaveOutwaitedItsHoldInAPausedNodeIsNotSent`, `StandstillsTest` and `PausedRouterIT`.

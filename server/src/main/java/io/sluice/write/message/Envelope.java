@@ -10,20 +10,31 @@ import io.sluice.transport.Transport;
  *
  * @param inDoubt whether an earlier attempt may have arrived somewhere, or may still
  * @param waitedMillis since its first attempt began
+ * @param wantedUntilMillis when its sender gives up, on the clock of the call's {@link Postmark}
  */
-public record Envelope(ShardId shard, boolean inDoubt, long waitedMillis, ShardRequest request) {
+public record Envelope(
+        ShardId shard, boolean inDoubt, long waitedMillis, long wantedUntilMillis, ShardRequest request) {
     public static final Transport.Action ACTION = new Transport.Action("primary", Transport.Lane.WRITE);
 
+    /** One that has no deadline yet. */
+    public Envelope(ShardId shard, boolean inDoubt, long waitedMillis, ShardRequest request) {
+        this(shard, inDoubt, waitedMillis, Long.MAX_VALUE, request);
+    }
+
     public static Envelope readFrom(Decoder in) {
-        return new Envelope(ShardId.readFrom(in), in.flag(), in.number(), ShardRequest.readFrom(in));
+        return new Envelope(ShardId.readFrom(in), in.flag(), in.number(), in.fixedLong(), ShardRequest.readFrom(in));
     }
 
     public Envelope afterWaiting(long millis) {
-        return new Envelope(shard, inDoubt, waitedMillis + millis, request);
+        return new Envelope(shard, inDoubt, waitedMillis + millis, wantedUntilMillis, request);
+    }
+
+    public Envelope wantedUntil(long wallMillis) {
+        return new Envelope(shard, inDoubt, waitedMillis, wallMillis, request);
     }
 
     public void writeTo(Encoder out) {
         shard.writeTo(out);
-        request.writeTo(out.flag(inDoubt).number(waitedMillis));
+        request.writeTo(out.flag(inDoubt).number(waitedMillis).fixedLong(wantedUntilMillis));
     }
 }

@@ -23,6 +23,7 @@ import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -103,23 +104,25 @@ public final class Primaries implements AutoCloseable {
     private CompletableFuture<byte[]> handleCall(byte[] request) {
         Decoder in = new Decoder(request);
         List<Envelope> envelopes = in.list(Envelope::readFrom);
-        long nowMillis = scheduler.wallMillis();
-        if (!Postmark.isCurrent(in.fixedLong(), nowMillis)) {
-            return CompletableFuture.completedFuture(new Encoder()
-                    .list(envelopes, (_, out) -> new ShardReply.NotHere().writeTo(out))
-                    .fixedLong(nowMillis)
-                    .toBytes());
-        }
+        if (!Postmark.isCurrent(in.fixedLong(), scheduler.wallMillis()))
+            return CompletableFuture.completedFuture(
+                    encode(Collections.nCopies(envelopes.size(), new ShardReply.NotHere())));
         MemoryClaim claim = budget.open();
         List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
         for (Envelope envelope : envelopes) replies.add(capacity.admit(envelope, claim, () -> handle(envelope, claim)));
         // The last step is a copy, since a caller that gives up cancels it, and the work goes on.
         return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> new Encoder()
-                        .list(replies, (reply, out) -> reply.join().writeTo(out))
-                        .toBytes())
+                .thenApply(_ ->
+                        encode(replies.stream().map(CompletableFuture::join).toList()))
                 .whenComplete((_, _) -> claim.close())
                 .copy();
+    }
+
+    private byte[] encode(List<ShardReply> replies) {
+        return new Encoder()
+                .list(replies, ShardReply::writeTo)
+                .fixedLong(scheduler.wallMillis())
+                .toBytes();
     }
 
     private CompletableFuture<ShardReply> handle(Envelope envelope, MemoryClaim claim) {

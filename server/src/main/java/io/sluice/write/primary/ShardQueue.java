@@ -118,7 +118,13 @@ final class ShardQueue {
 
     private Turn attempt(Envelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed)
             throws IOException {
+        // Its client may have written something newer since.
+        if (isGivenUp(envelope)) return Turn.answered(new ShardReply.NotHere());
         return primary.write(writes, envelope.inDoubt(), envelope.waitedMillis() < MAX_DELAY.toMillis(), failed);
+    }
+
+    private boolean isGivenUp(Envelope envelope) {
+        return scheduler.wallMillis() > envelope.wantedUntilMillis();
     }
 
     private Envelope older(Envelope envelope, long sinceMillis) {
@@ -204,7 +210,11 @@ final class ShardQueue {
     private CompletableFuture<ShardReply> find(Envelope envelope, ShardRequest.Find find, MemoryClaim memory) {
         // Time on the wire is in no age, so the request began no later than this.
         long begunMillis = scheduler.millis() - envelope.waitedMillis() + ShardReply.Chosen.ROUNDING_MILLIS;
-        return aside(finds, () -> primary.requests().find(find, begunMillis, memory));
+        return aside(
+                finds,
+                () -> isGivenUp(envelope)
+                        ? CompletableFuture.completedFuture(new ShardReply.NotHere())
+                        : primary.requests().find(find, begunMillis, memory));
     }
 
     private CompletableFuture<ShardReply> merge(ShardRequest.Merge merge) {

@@ -45,7 +45,7 @@ final class Courier implements AutoCloseable {
     /** By request. A call is answered as a whole, so one that mixed requests would make a write wait for a merge. */
     private final Map<Long, List<Delivery>> open = new ConcurrentHashMap<>();
 
-    /** By how much the wall clock of each node that has turned a {@link Postmark} away is ahead of this one's. */
+    /** By how much the wall clock of each node is ahead of this one's, at least, by its last reply. See {@link Postmark}. */
     private final Map<String, Long> clocksAhead = new ConcurrentHashMap<>();
 
     private final AtomicLong requests = new AtomicLong();
@@ -147,9 +147,15 @@ final class Courier implements AutoCloseable {
         }
 
         void start() {
+            // Read before the time that is left, so that a pause between the two can only bring a deadline forward.
+            long postmark = scheduler.wallMillis() + clocksAhead.getOrDefault(node, 0L);
             byte[] request = new Encoder()
-                    .list(attempts, (attempt, out) -> attempt.envelope().writeTo(out))
-                    .fixedLong(scheduler.wallMillis() + clocksAhead.getOrDefault(node, 0L))
+                    .list(
+                            attempts,
+                            (attempt, out) -> attempt.envelope()
+                                    .wantedUntil(postmark + attempt.delivery().remainingMillis())
+                                    .writeTo(out))
+                    .fixedLong(postmark)
                     .toBytes();
             CompletableFuture<byte[]> call =
                     transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));

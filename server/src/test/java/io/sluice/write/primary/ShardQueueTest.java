@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.Condition;
+import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.message.Envelope;
@@ -41,6 +42,26 @@ class ShardQueueTest {
             assertThat(ShardRig.outcomes(running)).containsExactly("CREATED v1 s0 t1");
             assertThat(ShardRig.outcomes(waiting)).containsExactly("CREATED v1 s1 t1");
             assertThat(ShardRig.outcomes(later)).containsExactly("CREATED v1 s2 t1");
+        }
+    }
+
+    @Test
+    void aWriteOrQueryWhoseSenderGaveUpWhileItWaitedIsDropped(@TempDir Path folder)
+            throws IOException, InterruptedException {
+        try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30)) {
+            rig.publish();
+            Queue<Runnable> stalled = new ArrayDeque<>();
+            ShardQueue queue = queueOf(rig, stalled::add, stalled::add);
+            var find = new ShardRequest.Find(1, new Matches.OfQuery("{\"match_all\":{}}", null, 0));
+            long soon = System.currentTimeMillis() + 200;
+            var replies = Stream.of(
+                            write(rig, "late"), new Envelope(rig.catalog.index().shard(0), false, 0, find))
+                    .map(envelope -> queue.handle(envelope.wantedUntil(soon), MemoryClaim.uncounted()))
+                    .toList();
+            Thread.sleep(300);
+            runAll(stalled);
+            assertThat(replies).extracting(CompletableFuture::join).containsOnly(new ShardReply.NotHere());
+            assertThat(rig.link.records).isEmpty();
         }
     }
 

@@ -54,6 +54,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -69,6 +70,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A router and the primaries of two nodes, joined by a network that the test controls. */
 @Timeout(60)
@@ -551,6 +553,32 @@ class WriteRouterTest {
         handlers.put("a", primaries);
         routeWithClock("wallMillis", () -> System.currentTimeMillis() - 3_600_000);
         assertThat(send(index("x", "{}")).join()).containsExactly("CREATED v1 s0 t1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60_000, -60_000})
+    void aCallThatIsHeldUpUntilItsSenderHasGivenUpIsNotApplied(long senderAheadMillis) {
+        AtomicLong earlier = new AtomicLong();
+        routeWithClock("wallMillis", () -> System.currentTimeMillis() + senderAheadMillis - earlier.get());
+        assertThat(send(index("x", "{'n':1}")).join()).containsExactly("CREATED v1 s0 t1");
+
+        Transport.Handler primaries = handlers.get("a");
+        List<byte[]> held = new CopyOnWriteArrayList<>();
+        handlers.put("a", (_, request) -> {
+            held.add(request);
+            return CompletableFuture.completedFuture(new Encoder()
+                    .list(List.of(new ShardReply.Refused("full")), ShardReply::writeTo)
+                    .toBytes());
+        });
+        earlier.set(33_000);
+        send(index("x", "{'n':2}")).join();
+        assertThat(new Decoder(primaries.handle("router", held.getFirst()).join()).list(ShardReply::readFrom))
+                .containsExactly(new ShardReply.NotHere());
+        assertThat(link.records).hasSize(1);
+
+        // The same lag in a clock costs one attempt.
+        handlers.put("a", primaries);
+        assertThat(send(index("x", "{'n':3}")).join()).containsExactly("UPDATED v2 s1 t1");
     }
 
     @Test
