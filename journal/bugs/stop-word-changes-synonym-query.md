@@ -8,6 +8,8 @@
 
 **Fix.** A gap before the first word no longer counts. A graph whose forms are all single words becomes one ordinary phrase.
 
+Another test found the same miss with `stop` after the synonyms, where Lucene makes a list of one clause, as in OpenSearch. That list is now its clause.
+
 **Cost.** None known.
 
-**Test.** `aLeadingStopWordChangesNeitherHitsNorScores` and `synonymsOfOneWordScoreAlikeAfterAGap` in `SynonymsAfterFiltersTest`. Four of their five cases fail without the fix.
+**Test.** `aLeadingStopWordChangesNeitherHitsNorScores` and `synonymsOfOneWordScoreAlikeAfterAGap` in `SynonymsAfterFiltersTest`. Four of their five cases fail without the fix, and so does `aStopWordThatIsDroppedAfterTheSynonymsCountsForNothing`.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -34,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class FieldQueryBuilder extends QueryBuilder {
     /** In hundreds of fields it takes long enough to outlast a search. */
     private static final int LONG_TEXT = 1_000;
-
-    /** Of the combinations of the forms of a synonym's words, which n-grams multiply. */
-    private static final int MOST_SPELLED_OUT = 16;
 
     /** Of a cut graph, for which a sloppy phrase runs one by one. */
     private static final int MOST_READINGS = 64;
@@ -104,7 +102,7 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (text.length() > LONG_TEXT) Automatons.checkIn();
         meter.addText(analyzer, text.length());
         return meter.run(() -> {
-            IndexedText indexed = asIndexed(text);
+            IndexedText indexed = field instanceof MappedText words ? IndexedText.ifUnlike(analyzer, words, text, meter) : null;
             WordGraph graph = Trait.CUTS_BRANCHES.isOf(analyzer) && !Trait.SHIFTS_NODES.isOf(analyzer)
                     ? WordGraph.ifCut(
                             analyzer,
@@ -113,12 +111,10 @@ final class FieldQueryBuilder extends QueryBuilder {
                             matcher.scope(),
                             word -> indexed != null && indexed.synonyms().contains(word))
                     : null;
-            Wording own = indexed != null
-                            && matcher.analyzer() == null
-                            && !indexed.row().isGap()
-                    ? indexed.row()
-                    : null;
-            return quoted ? phrase(text, graph, own, slop) : words(text, graph, own, operator);
+            IndexedText own = indexed == null || matcher.analyzer() != null || indexed.row().isGap() ? null : indexed;
+            return quoted
+                    ? phrase(text, graph, own == null ? null : own.row(), slop)
+                    : words(text, graph, own, operator);
         });
     }
 
@@ -139,11 +135,12 @@ final class FieldQueryBuilder extends QueryBuilder {
     }
 
     private @Nullable Query words(
-            String text, @Nullable WordGraph graph, @Nullable Wording own, BooleanClause.Occur operator) {
+            String text, @Nullable WordGraph graph, @Nullable IndexedText indexed, BooleanClause.Occur operator) {
         Query usual = graph == null
                 ? super.createFieldQuery(analyzer, operator, field.name(), text, false, 0)
-                : wordsOf(graph, operator);
-        if (usual == null || own == null || group.size() > 1) return usual;
+                : wordsOf(graph, indexed, operator);
+        if (usual == null || indexed == null || group.size() > 1) return usual;
+        Wording own = indexed.row();
         var all = new BooleanQuery.Builder();
         for (String word : own.distinctForms())
             all.add(new TermQuery(new Term(field.name(), word)), BooleanClause.Occur.MUST);
@@ -153,19 +150,6 @@ final class FieldQueryBuilder extends QueryBuilder {
     /** The boost with which a text as indexed adds hits, and leaves the scores of the others. */
     private static float asOneWord(Wording own) {
         return 1f / own.words();
-    }
-
-    /** Null unless the field's documents could have the text otherwise than the paths of the query's analysis. */
-    private @Nullable IndexedText asIndexed(String text) {
-        if (!(field instanceof MappedText words)) return null;
-        Meter meter = matcher.scope().meter();
-        boolean tangled = Trait.TANGLES_PATHS.isOf(analyzer)
-                && IndexedText.of(analyzer, field.name(), text, meter).branches();
-        if (!tangled && !Trait.BRANCHES.isOf(words.analyzer()) && !Trait.ADDS_SYNONYMS.isOf(words.analyzer()))
-            return null;
-        IndexedText indexed = IndexedText.of(words.analyzer(), field.name(), text, meter);
-        boolean stacksRepeats = !indexed.synonyms().isEmpty() && indexed.row().repeatsAWord();
-        return tangled || indexed.branches() || stacksRepeats ? indexed : null;
     }
 
     private @Nullable Query phraseOf(WordGraph graph, int slop) {
@@ -193,41 +177,15 @@ final class FieldQueryBuilder extends QueryBuilder {
         return new GraphPhrase(matcher.scope(), name, slop, phraseExpansions);
     }
 
-    /** A clause for each stretch, as Lucene makes of a whole graph. A stretch that can be a gap is not needed. */
-    private @Nullable Query wordsOf(WordGraph graph, BooleanClause.Occur operator) {
-        List<Query> all = new ArrayList<>();
-        List<Query> needed = new ArrayList<>();
-        for (List<Wording> stretch : graph.stretches()) {
-            List<Wording> worded = stretch.stream().filter(way -> !way.isGap()).toList();
-            if (worded.isEmpty()) continue;
-            all.add(anyOf(worded));
-            if (worded.size() == stretch.size()) needed.add(all.getLast());
-        }
-        if (all.isEmpty()) return null;
-        Query usual = joined(all, operator);
-        return needed.isEmpty() || needed.size() == all.size()
-                ? usual
-                : new OrOwnWords(usual, joined(needed, operator), 1);
-    }
-
-    private Query joined(List<Query> stretches, BooleanClause.Occur operator) {
-        if (stretches.size() == 1 && !(stretches.getFirst() instanceof BooleanQuery)) return stretches.getFirst();
-        var joined = new BooleanQuery.Builder();
-        for (Query stretch : stretches) joined.add(stretch, operator);
-        return joined.build();
-    }
-
-    /** Only a form that is spelled out can be fuzzy, and scores by its own rarity. */
-    private Query anyOf(List<Wording> ways) {
-        Wording word = GraphPhrase.asRow(List.of(ways));
-        if (word != null) return queryOf(word, false, 0);
-        sawGraph = true;
-        return newGraphSynonymQuery(ways.stream()
-                .flatMap(way -> way.words() > 1 && way.combinations() > MOST_SPELLED_OUT
-                        ? Stream.of(way)
-                        : way.spelledOut().stream())
-                .map(way -> queryOf(way, getAutoGenerateMultiTermSynonymsPhraseQuery(), 0))
-                .iterator());
+    private @Nullable Query wordsOf(WordGraph graph, @Nullable IndexedText indexed, BooleanClause.Occur operator) {
+        Meter meter = matcher.scope().meter();
+        Predicate<List<Wording>> asPhrases = ways -> {
+            sawGraph = true;
+            // Indexing may have torn all of them apart.
+            return getAutoGenerateMultiTermSynonymsPhraseQuery()
+                    && (indexed == null || ways.stream().anyMatch(way -> indexed.has(way, meter)));
+        };
+        return new GraphWords(operator, asPhrases, (way, quoted) -> queryOf(way, quoted, 0)).build(graph);
     }
 
     private Query queryOf(Wording words, boolean quoted, int slop) {
@@ -251,6 +209,14 @@ final class FieldQueryBuilder extends QueryBuilder {
             return analyzeMultiBoolean(name, stream, operator);
         sawGraph = true;
         return super.analyzeGraphBoolean(name, stream, operator);
+    }
+
+    /** One word with its synonyms is no list of clauses for {@code minimum_should_match}, even after a stop word. */
+    @Override
+    protected Query analyzeMultiBoolean(String name, TokenStream stream, BooleanClause.Occur operator)
+            throws IOException {
+        var words = (BooleanQuery) super.analyzeMultiBoolean(name, stream, operator);
+        return words.clauses().size() == 1 ? words.clauses().getFirst().query() : words;
     }
 
     @Override

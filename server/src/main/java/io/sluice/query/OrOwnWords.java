@@ -1,5 +1,6 @@
 package io.sluice.query;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -30,10 +31,20 @@ final class OrOwnWords extends Query {
     }
 
     private Query plain() {
-        boolean anyWordWillDo = usual instanceof BooleanQuery words
-                && words.getMinimumNumberShouldMatch() <= 1
-                && words.clauses().stream().noneMatch(BooleanClause::isRequired);
-        return anyWordWillDo ? usual : Queries.best(List.of(usual, Queries.boost(own, ownBoost)), 0);
+        return ownAddsNothing() ? usual : Queries.best(List.of(usual, Queries.boost(own, ownBoost)), 0);
+    }
+
+    /** So it is if any one word will do, and each hit of the own words has such a word. */
+    private boolean ownAddsNothing() {
+        if (!(usual instanceof BooleanQuery words)
+                || words.getMinimumNumberShouldMatch() > 1
+                || words.clauses().stream().anyMatch(BooleanClause::isRequired)) return false;
+        Collection<Query> enough = words.getClauses(BooleanClause.Occur.SHOULD);
+        if (!(own instanceof BooleanQuery owned)) return enough.contains(own);
+        Collection<Query> required = owned.getClauses(BooleanClause.Occur.MUST);
+        return required.isEmpty()
+                ? enough.containsAll(owned.getClauses(BooleanClause.Occur.SHOULD))
+                : required.stream().anyMatch(enough::contains);
     }
 
     @Override

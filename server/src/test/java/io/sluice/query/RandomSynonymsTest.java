@@ -81,6 +81,8 @@ class RandomSynonymsTest {
             same flatten_graph      ; same flatten_graph
             same flatten_graph      ; lowercase
             same edges              ; same edges
+            same other              ; same other
+            lowercase               ; same other
             split same              ; split same
             same unique             ; same unique
             same shingle            ; same shingle
@@ -89,12 +91,15 @@ class RandomSynonymsTest {
     void aTextFindsItself(String indexing, String searching) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             var draw = new Draw(seed);
-            String text = "shop " + text(draw.parts(1 + draw.random.nextInt(searching.contains("shingle") ? 3 : 8)));
+            String text = (seed % 2 == 0 ? "shop " : "")
+ + text(draw.parts(1 + draw.random.nextInt(searching.contains("shingle") ? 3 : 8)));
+            if (!text.matches(".*\\w\\w.*")) continue;
             MemoryIndex index = draw.index(indexing, searching, Stream.of(text, "shop"));
             for (String query : List.of(
                     "{'match_phrase': {'title': '%s'}}",
                     "{'match_phrase': {'title': {'query': '%s', 'slop': 1}}}",
                     "{'match_phrase_prefix': {'title': '%s'}}",
+                    "{'match': {'title': '%s'}}",
                     "{'match': {'title': {'query': '%s', 'operator': 'and'}}}",
                     "{'match': {'title': {'query': '%s', 'minimum_should_match': '100%%'}}}")) {
                 String asked = query.formatted(text);
@@ -180,6 +185,7 @@ class RandomSynonymsTest {
                     json("""
                     {'analysis': {'filter': {
                        'same': {'type': 'synonym_graph', 'lenient': true, 'synonyms': %s},
+                       'other': {'type': 'synonym_graph', 'synonyms': ['new, fresh', 'wide, very broad', 'tee, top']},
                        'plain': {'type': 'synonym', 'synonyms': %<s},
                        'stop': {'type': 'stop', 'stopwords': ['a', 'y', 'f', 't']},
                        'long': {'type': 'length', 'min': 2},

@@ -38,6 +38,8 @@ class SynonymsAfterFiltersTest {
             "the café table",
             "old tv cabinet",
             "old sideboard",
+            "tv stand",
+            "media unit",
             "song");
 
     @ParameterizedTest
@@ -98,6 +100,18 @@ class SynonymsAfterFiltersTest {
     }
 
     @Test
+    void aStopWordThatIsDroppedAfterTheSynonymsCountsForNothing() throws IOException {
+        assertThat(found(index("stop", "same stop"), "{'match': {'title': {'query': 'the couch for', 'minimum_should_match': 2}}}"))
+                .contains("cover sofa");
+    }
+
+    @Test
+    void aSynonymThatIndexingTearsApartNeedNotMatchAsAPhrase() throws IOException {
+        assertThat(found(index("units screens", "units screens"), "{'match': {'title': 'tv stand in oak'}}"))
+                .contains("tv stand", "media unit");
+    }
+
+    @Test
     void shinglesAreMadeOfLucenesGraph() throws IOException {
         assertThat(found(index("stop pairs", "stop same pairs"), "{'match': {'title': 'big red sale for tv stand'}}"))
                 .contains("red sale");
@@ -123,6 +137,8 @@ class SynonymsAfterFiltersTest {
                    'fold': {'type': 'asciifolding', 'preserve_original': true},
                    'pairs': {'type': 'shingle', 'output_unigrams': false},
                    'more': {'type': 'synonym_graph', 'synonyms': ['sideboard, tv cabinet']},
+                   'units': {'type': 'synonym_graph', 'synonyms': ['tv stand, media unit']},
+                   'screens': {'type': 'synonym_graph', 'synonyms': ['tv, television']},
                    'same': {'type': 'synonym_graph', 'synonyms': ['tv, television set', 'sofa, couch', 't shirt, tee',
                      'usa, united states america', 'wifi router, gateway', 'mobile => phone',
                      'mail address => contact', 'mens polo neck => jumper', 'cafe table => bistro',

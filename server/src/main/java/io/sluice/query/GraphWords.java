@@ -1,0 +1,60 @@
+package io.sluice.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@code match} of a {@link WordGraph}: a clause for each stretch, as Lucene makes of a whole graph.
+ *
+ * @param asPhrases whether the wordings of a stretch must match as phrases
+ * @param queryOf is given a wording, and whether it is a phrase
+ */
+record GraphWords(Occur operator, Predicate<List<Wording>> asPhrases, BiFunction<Wording, Boolean, Query> queryOf) {
+    /** Of the combinations of the forms of a synonym's words, which n-grams multiply. */
+    private static final int MOST_SPELLED_OUT = 16;
+
+    /** Null if it has no words. A stretch that can be a gap is not needed. */
+    @Nullable
+    Query build(WordGraph graph) {
+        List<Query> all = new ArrayList<>();
+        List<Query> needed = new ArrayList<>();
+        for (List<Wording> stretch : graph.stretches()) {
+            List<Wording> worded = stretch.stream().filter(way -> !way.isGap()).toList();
+            if (worded.isEmpty()) continue;
+            all.add(anyOf(worded));
+            if (worded.size() == stretch.size()) needed.add(all.getLast());
+        }
+        if (all.isEmpty()) return null;
+        return needed.isEmpty() || needed.size() == all.size()
+                ? joined(all)
+                : new OrOwnWords(joined(all), joined(needed), 1);
+    }
+
+    private Query joined(List<Query> stretches) {
+        if (stretches.size() == 1 && !(stretches.getFirst() instanceof BooleanQuery)) return stretches.getFirst();
+        var joined = new BooleanQuery.Builder();
+        for (Query stretch : stretches) joined.add(stretch, operator);
+        return joined.build();
+    }
+
+    /** Only a form that is spelled out can be fuzzy, and scores by its own rarity. */
+    private Query anyOf(List<Wording> ways) {
+        Wording word = GraphPhrase.asRow(List.of(ways));
+        if (word != null) return queryOf.apply(word, false);
+        boolean phrases = asPhrases.test(ways);
+        List<Query> any = ways.stream()
+                .flatMap(way -> way.words() > 1 && way.combinations() > MOST_SPELLED_OUT
+                        ? Stream.of(way)
+                        : way.spelledOut().stream())
+                .map(way -> queryOf.apply(way, phrases))
+                .toList();
+        return any.size() == 1 ? any.getFirst() : Queries.any(any);
+    }
+}
