@@ -99,10 +99,11 @@ final class FieldQueryBuilder extends QueryBuilder {
     protected @Nullable Query createFieldQuery(
             Analyzer analyzer, BooleanClause.Occur operator, String name, String text, boolean quoted, int slop) {
         Meter meter = matcher.scope().meter();
-        if (text.length() > LONG_TEXT) Automatons.checkIn();
+        if (text.length() > LONG_TEXT) RequestWork.checkIn();
         meter.addText(analyzer, text.length());
         return meter.run(() -> {
-            IndexedText indexed = field instanceof MappedText words ? IndexedText.ifUnlike(analyzer, words, text, meter) : null;
+            IndexedText indexed =
+                    field instanceof MappedText words ? IndexedText.ifUnlike(analyzer, words, text, meter) : null;
             WordGraph graph = Trait.CUTS_BRANCHES.isOf(analyzer) && !Trait.SHIFTS_NODES.isOf(analyzer)
                     ? WordGraph.ifCut(
                             analyzer,
@@ -111,7 +112,11 @@ final class FieldQueryBuilder extends QueryBuilder {
                             matcher.scope(),
                             word -> indexed != null && indexed.synonyms().contains(word))
                     : null;
-            IndexedText own = indexed == null || matcher.analyzer() != null || indexed.row().isGap() ? null : indexed;
+            IndexedText own = indexed == null
+                            || matcher.analyzer() != null
+                            || indexed.row().isGap()
+                    ? null
+                    : indexed;
             return quoted
                     ? phrase(text, graph, own == null ? null : own.row(), slop)
                     : words(text, graph, own, operator);

@@ -26,7 +26,7 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
         Map<Query, Query> known = searcher instanceof Expansions own ? own.expansions() : new HashMap<>();
         Query expanded = known.get(word);
         if (expanded != null) return expanded;
-        Automatons.checkIn();
+        RequestWork.checkIn();
         expanded = distinct(FuzzyQuery.defaultRewriteMethod(maxExpansions)
                 .rewrite(searcher, word)
                 .rewrite(searcher));

@@ -36,7 +36,7 @@ final class Patterns {
         return new PrefixQuery(term(terms, prefix), terms.rewriteMethod()) {
             @Override
             protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
-                return Automatons.checkingIn(super.getTermsEnum(all, attributes));
+                return RequestWork.checkingIn(super.getTermsEnum(all, attributes));
             }
         };
     }
@@ -72,7 +72,7 @@ final class Patterns {
         return new AutomatonQuery(pattern, automaton, false, terms.rewriteMethod()) {
             @Override
             protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
-                return Automatons.checkingIn(super.getTermsEnum(all, attributes));
+                return RequestWork.checkingIn(super.getTermsEnum(all, attributes));
             }
 
             @Override

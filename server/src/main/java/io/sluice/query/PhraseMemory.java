@@ -90,7 +90,7 @@ public final class PhraseMemory {
         try {
             for (IndexReader reader : READERS.get()) {
                 int found = 0;
-                for (; found < terms.length && reader.docFreq(terms[found]) > 0; found++) Automatons.checkIn();
+                for (; found < terms.length && reader.docFreq(terms[found]) > 0; found++) RequestWork.checkIn();
                 if (found == terms.length) return found;
                 most = Math.max(most, found);
             }

@@ -43,7 +43,7 @@ public final class QueryCompiler {
             Query compiled =
                     Queries.requireFiniteBoosts(Automatons.sharingEffort(() -> new QueryCompiler(scope).query(query)));
             if (scope.phrases().mostBytes() > 0)
-                Automatons.count(scope.phrases().bytesFor(compiled));
+                RequestWork.claim(scope.phrases().bytesFor(compiled));
             return new CompiledQuery(compiled, scope.usedNow(), scope.phrases().mostBytes(), scope.lists());
         } catch (IndexSearcher.TooManyClauses e) {
             if (scope.hasSpelledOut()) return compile(schema, query, nowMillis, true);

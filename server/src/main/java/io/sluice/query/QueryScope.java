@@ -18,7 +18,7 @@ final class QueryScope {
 
     private final Schema schema;
     private final long nowMillis;
-    private final Meter meter = Meter.forTexts(Automatons::count);
+    private final Meter meter = Meter.forTexts(RequestWork::claim);
     private boolean usedNow;
     private int clauses;
     private long automatonBytes;
@@ -112,7 +112,7 @@ final class QueryScope {
     Query charged(Query leaf) {
         if (!(leaf instanceof AutomatonQuery pattern)) return leaf;
         automatonBytes += pattern.ramBytesUsed();
-        Automatons.count(pattern.ramBytesUsed());
+        RequestWork.claim(pattern.ramBytesUsed());
         if (automatonBytes > Automatons.MAX_BYTES)
             throw failure("its patterns are too complex together. Use fewer, or name fewer fields");
         return leaf;

@@ -41,7 +41,7 @@ public final class Regexps {
                 terms.rewriteMethod()) {
             @Override
             protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
-                return Automatons.checkingIn(super.getTermsEnum(all, attributes));
+                return RequestWork.checkingIn(super.getTermsEnum(all, attributes));
             }
         };
     }

@@ -90,7 +90,7 @@ final class SpanChainQuery extends SpanQuery {
     public SpanWeight createWeight(IndexSearcher searcher, ScoreMode mode, float boost) throws IOException {
         Map<SpanQuery, SpanWeight> weights = new LinkedHashMap<>();
         for (SpanQuery form : forms(stretches)) weights.put(form, form.createWeight(searcher, mode, boost));
-        var work = new ChainWork(Automatons.listener());
+        var work = new ChainWork(RequestWork.listener());
         return new SpanWeight(this, searcher, mode.needsScores() ? getTermStates(weights.values()) : null, boost) {
             @Override
             public void extractTermStates(Map<Term, TermStates> states) {

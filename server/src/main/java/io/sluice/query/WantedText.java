@@ -79,7 +79,7 @@ public final class WantedText extends QueryVisitor {
         if (anyField && fields > 1) parts.remove(query);
         if (fields > fieldsAtOnce) return;
         long bytes = automaton.get().ramBytesUsed();
-        Automatons.count(bytes);
+        RequestWork.claim(bytes);
         fuzzyBytes += bytes;
         if (fuzzyBytes > Automatons.MAX_BYTES)
             throw QueryScope.failure("its fuzzy words are too many or too long to highlight");

@@ -10,8 +10,8 @@ import com.sun.management.ThreadMXBean;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.Meter;
-import io.sluice.query.Automatons;
 import io.sluice.query.QueryCompiler;
+import io.sluice.query.RequestWork;
 import io.sluice.search.highlight.Highlighter;
 import io.sluice.search.request.Highlight;
 import io.sluice.write.Operations;
@@ -75,7 +75,7 @@ class RunawayAnalysisTest {
         Schema wide = withSubfields(100);
         assertRefused(() -> QueryCompiler.compile(wide, phrase(16_000), 0), "illegal_argument", "64 MB");
         LongAdder claimed = new LongAdder();
-        Automatons.counting(claimed::add, () -> QueryCompiler.compile(wide, phrase(100), 0));
+        RequestWork.reportingTo(claimed::add, () -> QueryCompiler.compile(wide, phrase(100), 0));
         assertThat(claimed.sum()).as("for 10,000 lists of positions").isGreaterThan(40 << 20);
     }
 

@@ -36,7 +36,7 @@ class LongRewritesTest {
     @CsvSource({"fuzzy,lamps", "wildcard,*a", "regexp,.*a", "prefix,a"})
     void eachClauseChecksInAfterItWasCompiled(String type, String value) throws IOException {
         AtomicInteger checks = new AtomicInteger();
-        Automatons.counting(bytes -> checks.addAndGet(bytes == 0 ? 1 : 0), () -> index.search(anyOf(type, value)));
+        RequestWork.reportingTo(bytes -> checks.addAndGet(bytes == 0 ? 1 : 0), () -> index.search(anyOf(type, value)));
         assertThat(checks).hasValueGreaterThanOrEqualTo(CLAUSES);
     }
 
@@ -51,7 +51,7 @@ class LongRewritesTest {
                 List.of(Json.object().put("text", "ha ".repeat(5_000))));
         AtomicInteger checks = new AtomicInteger();
         LongAdder claimed = new LongAdder();
-        Automatons.counting(
+        RequestWork.reportingTo(
                 bytes -> {
                     checks.addAndGet(bytes == 0 ? 1 : 0);
                     claimed.add(bytes);

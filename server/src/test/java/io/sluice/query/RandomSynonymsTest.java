@@ -92,7 +92,7 @@ class RandomSynonymsTest {
         for (int seed = 0; seed < SEEDS; seed++) {
             var draw = new Draw(seed);
             String text = (seed % 2 == 0 ? "shop " : "")
- + text(draw.parts(1 + draw.random.nextInt(searching.contains("shingle") ? 3 : 8)));
+                    + text(draw.parts(1 + draw.random.nextInt(searching.contains("shingle") ? 3 : 8)));
             if (!text.matches(".*\\w\\w.*")) continue;
             MemoryIndex index = draw.index(indexing, searching, Stream.of(text, "shop"));
             for (String query : List.of(

@@ -101,7 +101,9 @@ class SynonymsAfterFiltersTest {
 
     @Test
     void aStopWordThatIsDroppedAfterTheSynonymsCountsForNothing() throws IOException {
-        assertThat(found(index("stop", "same stop"), "{'match': {'title': {'query': 'the couch for', 'minimum_should_match': 2}}}"))
+        assertThat(found(
+                        index("stop", "same stop"),
+                        "{'match': {'title': {'query': 'the couch for', 'minimum_should_match': 2}}}"))
                 .contains("cover sofa");
     }
 

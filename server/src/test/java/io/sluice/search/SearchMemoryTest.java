@@ -3,7 +3,7 @@ package io.sluice.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.index.ShardView;
-import io.sluice.query.Automatons;
+import io.sluice.query.RequestWork;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.lucene.OpenShard;
@@ -126,7 +126,7 @@ class SearchMemoryTest {
         try {
             List<OpenShard> shards = new ArrayList<>();
             for (ShardView view : views) shards.add(new OpenShard(shards.size(), index, rig.schema, view.reader()));
-            Automatons.counting(
+            RequestWork.reportingTo(
                     claimed::add,
                     () -> new LuceneSearch(new MemoryShares(1 << 30)).search(task, shards, Share.WHOLE, 10, pulse));
         } finally {

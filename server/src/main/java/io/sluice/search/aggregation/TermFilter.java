@@ -3,8 +3,8 @@ package io.sluice.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
-import io.sluice.query.Automatons;
 import io.sluice.query.Regexps;
+import io.sluice.query.RequestWork;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.math.BigInteger;
@@ -81,7 +81,7 @@ interface TermFilter {
         } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
             throw SluiceException.illegalArgument("the [" + name + "] pattern is not usable: " + e.getMessage());
         }
-        Automatons.count(automaton.ramBytesUsed());
+        RequestWork.claim(automaton.ramBytesUsed());
         return column -> {
             if (column instanceof NumberTextColumn
                     || (column instanceof KeywordColumn keywords && !keywords.holdsAddresses()))

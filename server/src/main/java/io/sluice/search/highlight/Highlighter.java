@@ -10,7 +10,7 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedTerms;
 import io.sluice.mapping.field.MappedText;
-import io.sluice.query.Automatons;
+import io.sluice.query.RequestWork;
 import io.sluice.query.WantedText;
 import io.sluice.search.request.Highlight;
 import io.sluice.source.SourcePaths;
@@ -77,7 +77,7 @@ public final class Highlighter {
             for (MappedField field : schema.fieldsMatching(options.pattern())) {
                 if (field instanceof MappedTerms
                         && targets.put(field.name(), new Target(field, options, wanted)) == null)
-                    Automatons.count(BYTES_FOR_A_TARGET);
+                    RequestWork.claim(BYTES_FOR_A_TARGET);
             }
         }
     }

@@ -10,7 +10,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.ShownField;
 import io.sluice.mapping.field.MappedField;
-import io.sluice.query.Automatons;
+import io.sluice.query.RequestWork;
 import io.sluice.search.request.HitContents;
 import io.sluice.search.request.HitContents.FieldPattern;
 import java.io.IOException;
@@ -71,7 +71,7 @@ final class HitFields {
     private ShownField shown(MappedField field, FieldPattern pattern) {
         String format = pattern.format();
         long bytes = BYTES_PER_FIELD + (format == null ? 0L : (long) BYTES_PER_FORMAT_CHARACTER * format.length());
-        Automatons.count(bytes);
+        RequestWork.claim(bytes);
         memoryBytes += bytes;
         return ShownField.of(field, format);
     }

@@ -5,6 +5,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.query.Automatons;
+import io.sluice.query.RequestWork;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.Options;
@@ -36,7 +37,7 @@ public final class SearchBody {
         JsonNode json = Json.parse(bytes);
         JsonOptions options = Options.of("search", json.isMissingNode() ? Json.object() : json);
         this.request = SearchRequest.parse(options);
-        this.aggregations = Automatons.counting(
+        this.aggregations = RequestWork.reportingTo(
                 this::countAutomaton, () -> Automatons.sharingEffort(() -> Aggregations.parse(options)));
         options.finish();
         this.lookups = TermsLookup.in(json);

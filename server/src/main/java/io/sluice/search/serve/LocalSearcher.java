@@ -13,7 +13,7 @@ import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.index.folder.Damage;
 import io.sluice.mapping.Schemas;
-import io.sluice.query.Automatons;
+import io.sluice.query.RequestWork;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.MemoryShares;
@@ -289,12 +289,7 @@ public final class LocalSearcher implements ShardSearcher {
         return lane.submit(
                 pulse -> {
                     try {
-                        return Automatons.counting(
-                                bytes -> {
-                                    pulse.beat();
-                                    pulse.hold(bytes);
-                                },
-                                () -> work.run(pulse));
+                        return RequestWork.reportingTo(pulse::beatAndHold, () -> work.run(pulse));
                     } catch (IndexSearcher.TooManyClauses e) {
                         throw new SluiceException(
                                 400,

@@ -6,8 +6,8 @@ import io.sluice.json.Json;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.query.Automatons;
 import io.sluice.query.QueryCompiler;
+import io.sluice.query.RequestWork;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.write.Matches;
 import io.sluice.write.SeqNos;
@@ -56,7 +56,7 @@ final class MatchChooser {
     SeqNos choose(Matches.OfQuery matches, Schema schema) throws IOException {
         SeqNos chosen;
         try {
-            Weight weight = Automatons.counting(this::hold, () -> weigh(matches, schema));
+            Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches, schema));
             for (LeafReaderContext segment : searcher.getLeafContexts()) collect(weight, segment);
             Arrays.sort(found, 0, count);
             chosen = SeqNos.of(found, count);
