@@ -37,7 +37,7 @@ final class Results {
     private record FlightKey(Question question, List<CheckpointId> checkpoints) {}
 
     private static final class Flight {
-        final CompletableFuture<Findings> findings = new CompletableFuture<>();
+        final CompletableFuture<LuceneSearch.Result> result = new CompletableFuture<>();
 
         /** Changed only inside the map's own lock for its key. */
         int waiters;
@@ -67,7 +67,10 @@ final class Results {
         return (int) Math.min(Integer.MAX_VALUE, bytes + question.body().memoryBytes());
     }
 
-    /** Starts the search on this thread if it is needed. It is cancelled once every caller has cancelled. */
+    /**
+     * Starts the search if it is needed, which may show only when another has ended, and on that one's thread. A shared search is
+     * cancelled once every caller has cancelled.
+     */
     CompletableFuture<Findings> get(
             Question question,
             List<CheckpointId> checkpoints,
@@ -84,25 +87,30 @@ final class Results {
             chosen.waiters++;
             return chosen;
         });
-        CompletableFuture<Findings> own = flight.findings.copy();
+        CompletableFuture<LuceneSearch.Result> own = flight.result.copy();
         own.whenComplete((_, _) -> leave(key, flight));
-        if (flight.equals(fresh)) {
-            searched.increment();
-            CompletableFuture<Findings> work = Cancellable.map(search.get(), result -> {
-                if (result.timeless() && result.findings().memoryBytes() <= LARGEST_KEPT_BYTES)
-                    finished.put(question, new Finished(checkpoints, result.findings()));
-                return result.findings();
-            });
-            Cancellable.forward(work, flight.findings);
-            Cancellable.cancelWhenDone(flight.findings, work);
-        } else {
+        if (!flight.equals(fresh)) {
             joined.increment();
+            // One that read the clock gives the answer of an earlier time.
+            return Cancellable.then(
+                    own,
+                    result -> result.timeless()
+                            ? CompletableFuture.completedFuture(result.findings())
+                            : Cancellable.map(search.get(), LuceneSearch.Result::findings));
         }
-        return own;
+        searched.increment();
+        CompletableFuture<LuceneSearch.Result> work = Cancellable.map(search.get(), result -> {
+            if (result.timeless() && result.findings().memoryBytes() <= LARGEST_KEPT_BYTES)
+                finished.put(question, new Finished(checkpoints, result.findings()));
+            return result;
+        });
+        Cancellable.forward(work, flight.result);
+        Cancellable.cancelWhenDone(flight.result, work);
+        return Cancellable.map(own, LuceneSearch.Result::findings);
     }
 
     private void leave(FlightKey key, Flight flight) {
         if (flights.computeIfPresent(key, (_, current) -> --current.waiters == 0 ? null : current) == null)
-            flight.findings.cancel(false);
+            flight.result.cancel(false);
     }
 }

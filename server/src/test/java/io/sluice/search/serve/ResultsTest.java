@@ -40,6 +40,17 @@ class ResultsTest {
     }
 
     @Test
+    void aSearchThatReadTheClockAnswersNoLaterOne() {
+        CompletableFuture<Findings> first = ask(1);
+        CompletableFuture<Findings> later = ask(1);
+        searches.getFirst().complete(new Result(Findings.NONE, false));
+        assertThat(first).isCompleted();
+        assertThat(later).isNotDone();
+        searches.getLast().complete(new Result(Findings.NONE, false));
+        assertThat(later).isCompleted();
+    }
+
+    @Test
     void theLastCallerToLeaveCancelsTheWork() {
         List.of(ask(1), ask(1)).forEach(caller -> caller.cancel(false));
         assertThat(searches.getFirst()).isCancelled();

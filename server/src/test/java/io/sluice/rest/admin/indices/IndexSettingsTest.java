@@ -30,6 +30,14 @@ class IndexSettingsTest {
                 .isEqualTo(json(ANALYSIS).get("analysis"));
     }
 
+    @Test
+    void aRestoreIgnoresASettingThatIsNamedWithOrWithoutItsPrefix() {
+        IndexMetadata blocked = IndexSettings.parse(json("{'blocks.write': true, 'gc_deletes': '5s'}")).newIndex("items", "uuid", 0, Json.object());
+        for (String pattern : List.of("index.blocks.*", "blocks.*"))
+            assertThat(IndexSettings.parse(json("{}")).andDefaultsFor(blocked, List.of(pattern)).values())
+                    .containsOnlyKeys("blocks.write");
+    }
+
     /** Its documents were indexed without those rules, and searches must go on finding them. */
     @Test
     void anIndexOfAnEarlierReleaseGoesOnLeavingOutWholeRules() {
