@@ -11,6 +11,8 @@
 That was our whole first plan, and it misses phrases with one-word synonyms. For those Lucene copies every position of a document first, outside the memory budget, and then matches without reading.
 So the copies are claimed, and a match that would take over 2 billion steps is a 400 before it begins. A matcher of our own could be stopped instead, but would have to give Lucene's scores for repeated words.
 
+We then claimed only the largest segment's copies. An independent test ended a node with 8 cores, whose threads share a count and each had one. Now each thread claims its own, also in a phrase over longer synonyms.
+
 **Cost.** One more call for each position of a word that often repeats, and a few small objects for each phrase and segment.
 
 **Test.** `StoppableSearcherTest`.

@@ -51,7 +51,7 @@ final class ChainMatcher {
 
     private final List<List<Way>> laterStretches;
     private final int slop;
-    private final ChainWork.Share work;
+    private final PhraseWork.Share work;
 
     /** The terms that a match has tried to use twice. Keeping track of the others too would multiply the places. */
     private final Set<TermPositions> repeated = new HashSet<>();
@@ -61,7 +61,7 @@ final class ChainMatcher {
 
     private long bytes;
 
-    ChainMatcher(List<List<Way>> laterStretches, int slop, ChainWork.Share work) {
+    ChainMatcher(List<List<Way>> laterStretches, int slop, PhraseWork.Share work) {
         this.laterStretches = laterStretches;
         this.slop = slop;
         this.work = work;

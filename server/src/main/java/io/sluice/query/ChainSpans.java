@@ -31,7 +31,7 @@ final class ChainSpans extends Spans {
     private int start = -1;
     private int end = -1;
 
-    ChainSpans(List<List<Way>> stretches, int slop, ChainWork.Share work) {
+    ChainSpans(List<List<Way>> stretches, int slop, PhraseWork.Share work) {
         terms = termsOf(stretches.stream().flatMap(List::stream).toList());
         matcher = new ChainMatcher(stretches.subList(1, stretches.size()), slop, work);
         twoPhase = new TwoPhaseIterator(new Candidates(stretches)) {

@@ -2,34 +2,32 @@ package io.sluice.query;
 
 import io.sluice.error.SluiceException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * Tells a request of the time and memory that a phrase takes within one document. Where several terms may stand in one place of a
+ * Works out the {@link PhraseWork} of Lucene's own phrases from the positions that they read. Where several terms may stand in one place of a
  * phrase, Lucene copies all their positions first, and reads nothing while it matches them. That work is weighed beforehand.
  */
 final class PhraseWatch {
-    private static final int POSITIONS_BETWEEN_CHECKS = 1_024;
-
     /** An int, in an array that grows by copying. */
     private static final int BYTES_FOR_A_POSITION = 8;
 
     /** A few seconds. A phrase of 1,000 ordinary words on a book takes a hundredth of it. */
     private static final long MAX_STEPS_IN_A_DOCUMENT = 2_000_000_000;
 
-    private final LongConsumer listener;
-    private final AtomicLong claimedBytes = new AtomicLong();
+    private final PhraseWork work;
 
     /** The steps for a position of each term that is copied. With slop, it is tested against every other use of the term. */
     private final Map<BytesRef, Integer> copied;
 
     private PhraseWatch(LongConsumer listener, Map<BytesRef, Integer> copied) {
-        this.listener = listener;
+        this.work = new PhraseWork(listener);
         this.copied = copied;
     }
 
@@ -39,9 +37,14 @@ final class PhraseWatch {
 
     static PhraseWatch of(MultiPhraseQuery phrase, LongConsumer listener) {
         Map<BytesRef, Integer> uses = new HashMap<>();
+        Set<BytesRef> copied = new HashSet<>();
         for (Term[] place : phrase.getTermArrays()) {
-            if (place.length > 1) for (Term term : place) uses.merge(term.bytes(), 1, Integer::sum);
+            for (Term term : place) {
+                uses.merge(term.bytes(), 1, Integer::sum);
+                if (place.length > 1) copied.add(term.bytes());
+            }
         }
+        uses.keySet().retainAll(copied);
         if (phrase.getSlop() == 0) uses.replaceAll((_, _) -> 1);
         return new PhraseWatch(listener, uses);
     }
@@ -50,12 +53,11 @@ final class PhraseWatch {
         return new Scan();
     }
 
-    /** That of one segment, on one thread. Its memory is free again for the next, so only the largest is claimed. */
+    /** That of one segment, on one thread. */
     final class Scan {
-        private int positions;
+        private final PhraseWork.Share share = work.share();
         private int doc = -1;
         private long steps;
-        private long bytes;
 
         Use use(BytesRef term) {
             return new Use(copied.getOrDefault(term, 0));
@@ -71,7 +73,7 @@ final class PhraseWatch {
             }
 
             void onPosition() {
-                if (++positions % POSITIONS_BETWEEN_CHECKS == 0) listener.accept(0);
+                share.step();
             }
 
             /** Comes once for a document, before its positions are read. */
@@ -84,10 +86,8 @@ final class PhraseWatch {
                     throw SluiceException.illegalArgument("a phrase with [slop] repeats a word that has synonyms too"
                             + " often for a document that also repeats it: shorten the phrase, or leave out [slop]");
                 if (frequency <= mostPositions) return;
-                bytes += (long) BYTES_FOR_A_POSITION * (frequency - mostPositions);
+                share.keep((long) BYTES_FOR_A_POSITION * (frequency - mostPositions));
                 mostPositions = frequency;
-                long before = claimedBytes.getAndAccumulate(bytes, Math::max);
-                if (bytes > before) listener.accept(bytes - before);
             }
         }
     }

@@ -90,7 +90,7 @@ final class SpanChainQuery extends SpanQuery {
     public SpanWeight createWeight(IndexSearcher searcher, ScoreMode mode, float boost) throws IOException {
         Map<SpanQuery, SpanWeight> weights = new LinkedHashMap<>();
         for (SpanQuery form : forms(stretches)) weights.put(form, form.createWeight(searcher, mode, boost));
-        var work = new ChainWork(RequestWork.listener());
+        var work = new PhraseWork(RequestWork.listener());
         return new SpanWeight(this, searcher, mode.needsScores() ? getTermStates(weights.values()) : null, boost) {
             @Override
             public void extractTermStates(Map<Term, TermStates> states) {
@@ -99,7 +99,7 @@ final class SpanChainQuery extends SpanQuery {
 
             @Override
             public @Nullable Spans getSpans(LeafReaderContext leaf, Postings postings) throws IOException {
-                ChainWork.Share share = work.share();
+                PhraseWork.Share share = work.share();
                 Map<SpanQuery, List<TermPositions>> readers = new HashMap<>();
                 for (var form : weights.entrySet()) {
                     IOSupplier<@Nullable Spans> opener = () -> form.getValue().getSpans(leaf, postings);

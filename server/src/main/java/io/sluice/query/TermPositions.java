@@ -17,7 +17,7 @@ final class TermPositions {
     static final int NOWHERE = Spans.NO_MORE_POSITIONS;
 
     private final Spans spans;
-    private final ChainWork.Share work;
+    private final PhraseWork.Share work;
     private final IOSupplier<@Nullable Spans> opener;
     /** Null until a highlighter asks. */
     private @Nullable Offsets offsets;
@@ -26,7 +26,7 @@ final class TermPositions {
     private int count;
     private int readUpTo;
 
-    TermPositions(Spans spans, IOSupplier<@Nullable Spans> opener, ChainWork.Share work) {
+    TermPositions(Spans spans, IOSupplier<@Nullable Spans> opener, PhraseWork.Share work) {
         this.spans = spans;
         this.work = work;
         this.opener = opener;

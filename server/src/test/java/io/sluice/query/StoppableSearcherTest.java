@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.error.SluiceException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
@@ -24,6 +27,8 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,7 +70,21 @@ class StoppableSearcherTest {
         new StoppableSearcher(index(Collections.nCopies(300, "ha ho ".repeat(500))), claimed::addAndGet)
                 .search(withSynonym(Collections.nCopies(10, "ha"), "ho", 0), 300);
         long oneDocument = 10 * 1_000 * Integer.BYTES;
-        assertThat(claimed.get()).isBetween(oneDocument, 2 * oneDocument);
+        assertThat(claimed.get()).isBetween(oneDocument, 3 * oneDocument);
+    }
+
+    @Test
+    void eachThreadThatSharesAPhraseClaimsItsOwnCopies() throws IOException {
+        AtomicLong claimed = new AtomicLong();
+        DirectoryReader reader = index(List.of("ha ho ".repeat(5_000)));
+        Weight weight = new StoppableSearcher(reader, claimed::addAndGet)
+                .createWeight(withSynonym(Collections.nCopies(10, "ha"), "ho", 0), ScoreMode.COMPLETE, 1);
+        Callable<Integer> scan =
+                () -> weight.scorer(reader.leaves().getFirst()).iterator().nextDoc();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int i = 0; i < 4; i++) assertThat(threads.submit(scan)).succeedsWithin(Duration.ofMinutes(1));
+        }
+        assertThat(claimed.get()).isGreaterThan(4 * 10 * 10_000 * Integer.BYTES);
     }
 
     @Test

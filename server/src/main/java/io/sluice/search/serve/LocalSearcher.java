@@ -40,6 +40,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -257,8 +258,11 @@ public final class LocalSearcher implements ShardSearcher {
                 () -> submit(lane, taken, pulse -> lucene.search(task, taken.open, share, countLimit, pulse));
         if (task.after() != null || task.mixedSort() || !task.body().repeats())
             return Cancellable.map(search.get(), LuceneSearch.Result::findings);
-        return results.get(
+        CompletableFuture<Findings> found = results.get(
                 new Results.Question(task.body(), share, countLimit, taken.named), taken.checkpoints, search);
+        // It may yet have to search by itself.
+        if (taken.retain()) found.whenComplete((_, _) -> taken.release());
+        return found;
     }
 
     @Override
@@ -285,7 +289,7 @@ public final class LocalSearcher implements ShardSearcher {
     /** The work holds the views itself, since it can outlast the caller that started it. */
     private <T> CompletableFuture<T> submit(Lane lane, TakenViews taken, Lane.Work<T> unbilled) {
         Lane.Work<T> work = Billing.of(unbilled, taken.ids, taken.open, lanes.load());
-        taken.retain();
+        if (!taken.retain()) return CompletableFuture.failedFuture(new CancellationException());
         return lane.submit(
                 pulse -> {
                     try {

@@ -90,8 +90,9 @@ final class TakenViews {
         return result;
     }
 
-    void retain() {
-        users.incrementAndGet();
+    /** False if the last user has let go. */
+    boolean retain() {
+        return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
     }
 
     void release() {

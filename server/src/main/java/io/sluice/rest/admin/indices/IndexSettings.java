@@ -77,7 +77,8 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
     IndexSettings andDefaultsFor(IndexMetadata index, List<String> patterns) {
         SortedMap<String, JsonNode> next = new TreeMap<>(values);
         for (String name : of(index)
-                .filter(full -> Wildcards.matchesAny(patterns, full) || Wildcards.matchesAny(patterns, full.substring(PREFIX.length())))
+                .filter(full -> Wildcards.matchesAny(patterns, full)
+                        || Wildcards.matchesAny(patterns, full.substring(PREFIX.length())))
                 .values
                 .keySet()) next.putIfAbsent(name, NullNode.getInstance());
         return new IndexSettings(next);

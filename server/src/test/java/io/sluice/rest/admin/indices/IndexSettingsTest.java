@@ -32,9 +32,12 @@ class IndexSettingsTest {
 
     @Test
     void aRestoreIgnoresASettingThatIsNamedWithOrWithoutItsPrefix() {
-        IndexMetadata blocked = IndexSettings.parse(json("{'blocks.write': true, 'gc_deletes': '5s'}")).newIndex("items", "uuid", 0, Json.object());
+        IndexMetadata blocked = IndexSettings.parse(json("{'blocks.write': true, 'gc_deletes': '5s'}"))
+                .newIndex("items", "uuid", 0, Json.object());
         for (String pattern : List.of("index.blocks.*", "blocks.*"))
-            assertThat(IndexSettings.parse(json("{}")).andDefaultsFor(blocked, List.of(pattern)).values())
+            assertThat(IndexSettings.parse(json("{}"))
+                            .andDefaultsFor(blocked, List.of(pattern))
+                            .values())
                     .containsOnlyKeys("blocks.write");
     }
 
