@@ -60,9 +60,11 @@ class StandstillsTest {
         LongSupplier underWay = standstills.onRequest();
         List<Runnable> waiting = new ArrayList<>();
         loop = waiting::add;
-        tick.run();
         for (int second = 0; second < 40; second++) {
             now += 1_000;
+            Runnable due = tick;
+            tick = () -> {};
+            due.run();
             var _ = underWay.getAsLong();
         }
         waiting.forEach(Runnable::run);
