@@ -16,7 +16,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class SmallReplicaIT {
     private static final String SMALL = "node-2";
     private static final int SHARDS = 40;
-    private static final int ROUNDS = 4;
+    /** Too few for a merge in any case, and enough to fill a quarter of the small heap. */
+    private static final int ROUNDS = 2;
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=2").adjusting(SmallReplicaIT::sized);
@@ -43,7 +44,7 @@ final class SmallReplicaIT {
     }
 
     @Test
-    void itsPrimariesMergeUntilEveryCopyFits() {
+    void itsPrimariesMergeUntilItHasRoom() {
         cluster.createIndex("items", """
                 {"settings": {"number_of_shards": %d, "number_of_replicas": 1, "refresh_interval": "30s"},
                  "mappings": {"properties": %s}}""".formatted(SHARDS, everyField("{\"type\":\"keyword\"}")));
@@ -61,7 +62,10 @@ final class SmallReplicaIT {
                             .asBoolean())
                     .isFalse();
 
-        cluster.awaitGreen();
+        eventually(() -> {
+            cluster.callOn("node-1", "POST", "/items/_refresh", "").ok();
+            assertThat(cluster.get("/_cluster/health").body()).contains("green").doesNotContain("open segments take");
+        });
         eventually(() -> assertThat(cluster.callOn("node-1", "GET", "/items/_count?preference=_only_nodes:" + SMALL, "")
                         .json()
                         .path("count")
