@@ -6,8 +6,10 @@
 
 **Cause.** [An earlier fix](aggregations-bound-uncounted.md) claimed each shard's sub-aggregations, since they may wait for the best terms. Here that was 38 MB a shard, though waiting is only a way to save work.
 
-**Fix.** They wait only while 32 MB hold them all. Further shards run theirs at once, and keep nothing.
+**Fix.** Only 32 MB of bindings are kept. Further shards make theirs again for each segment, once the best terms are known.
 
-**Cost.** Such a request is slower, and makes buckets for terms that are then dropped.
+We first let those shards run their sub-aggregations at once. An independent test then got a 400 for too many buckets, since 20,000 sellers each had theirs.
 
-**Test.** `SearchMemoryTest.oneUnderOtherTermsIsKeptAndClaimedForOnlySomeShards`, which replaces a case that required the claim for every shard.
+**Cost.** Such a request binds once more for each segment.
+
+**Test.** `SearchMemoryTest.oneUnderOtherTermsIsKeptAndClaimedForOnlySomeShards`, which replaces a case that required the claim for every shard, and `termsThatAreDroppedGetNoBucketsBesideALongFilter`.

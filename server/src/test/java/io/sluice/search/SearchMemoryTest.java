@@ -2,6 +2,7 @@ package io.sluice.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.ShardView;
 import io.sluice.query.RequestWork;
 import io.sluice.search.lucene.LuceneSearch;
@@ -62,6 +63,23 @@ class SearchMemoryTest {
         String inner = "{'b':{'terms':{'field':'tags','include':[" + terms + "]}}}";
         assertThat(claimedBy("{'size':0,'aggs':{'a':{'terms':{'field':'brand'},'aggs':" + inner + "}}}"))
                 .isBetween(2 * 100_000 * 160L, 100_000 * 80L * SHARDS);
+    }
+
+    @Test
+    void termsThatAreDroppedGetNoBucketsBesideALongFilter() throws IOException {
+        String sizes = IntStream.range(0, 60).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        rig.load(IntStream.range(0, 8_000)
+                .mapToObj(n -> "{'brand':'b" + n + "','sizes':[" + sizes + "]}")
+                .toArray(String[]::new));
+        String ids =
+                IntStream.range(0, 30_000).mapToObj(n -> "'%036d'".formatted(n)).collect(Collectors.joining(","));
+        String inner = "{'f':{'filter':{'terms':{'tags':[" + ids + "]}}},'s':{'terms':{'field':'sizes'}}}";
+        JsonNode answer = rig.node("client")
+                .search("", "{'size':0,'aggs':{'a':{'terms':{'field':'brand','size':2},'aggs':" + inner + "}}}");
+        assertThat(answer.at("/aggregations/a/buckets/1/s/sum_other_doc_count").asInt())
+                .isEqualTo(50);
+        assertThat(claimedBy("{'size':0,'aggs':{'a':{'terms':{'field':'brand'},'aggs':" + inner + "}}}"))
+                .isLessThan(96L << 20);
     }
 
     @Test

@@ -220,6 +220,12 @@ public final class Aggregations {
         return bind(scope, _ -> true);
     }
 
+    /** It keeps nothing of what binding makes. */
+    Bound boundAnewEachTime(Scope scope) {
+        Scope bare = scope.withBlankConditions();
+        return segment -> bind(bare.withBlankConditions()).open(segment);
+    }
+
     private Bound bind(Scope scope, Predicate<Aggregation> wanted) throws IOException {
         List<Binding> bindings = new ArrayList<>(members.size());
         for (Named member : members) {

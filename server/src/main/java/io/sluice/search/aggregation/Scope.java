@@ -47,6 +47,10 @@ public record Scope(
         return candidates == Long.MAX_VALUE ? conditions.columns().patient() : conditions.columns();
     }
 
+    Scope withBlankConditions() {
+        return with(conditions.blank(), candidates, nowMillis);
+    }
+
     public Scope with(Conditions other, long fewer, LongSupplier clock) {
         return new Scope(indexName, schema, other, fewer, queries, clock, terms, workspace, pulse, pickers);
     }

@@ -81,22 +81,24 @@ final class Terms implements Aggregation {
             throw SluiceException.illegalArgument("ordering the terms of an [ip] field by [_key] is not supported");
         }
         Predicate<Object> wanted = filter.on(column);
-        // A shard that postpones its sub-aggregations keeps their binding until the best terms are known.
-        boolean mayPostpone = !children.isEmpty()
-                && !order.usesChildren()
-                && scope.workspace().tryHoldBeside(children.bindingBytes());
         Aggregations.Bound bound = children.bind(scope);
         if (minCount == 0) noteEveryKey(scope, column, wanted);
         if (!(column instanceof KeywordColumn keywords))
             return segment -> byKey(column.open(segment), wanted, bound.open(segment));
-        if (mayPostpone || children.isEmpty()) return segment -> byId(keywords, wanted, bound, segment, scope);
-        return segment -> new ByOrdinal(keywords.open(segment), wanted, bound.open(segment), null);
+        if (order.usesChildren())
+            return segment -> new ByOrdinal(keywords.open(segment), wanted, bound.open(segment), null);
+        // Every shard's postponed documents wait for the best terms, and there may be no room for all their bindings.
+        Aggregations.Bound later = children.isEmpty() || scope.workspace().tryHoldBeside(children.bindingBytes())
+                ? bound
+                : children.boundAnewEachTime(scope);
+        return segment -> byId(keywords, wanted, bound, later, segment, scope);
     }
 
     private ByOrdinal byOrdinal(
             KeywordColumn keywords,
             Predicate<Object> wanted,
             Aggregations.Bound bound,
+            Aggregations.Bound later,
             LeafReaderContext segment,
             Scope scope)
             throws IOException {
@@ -106,7 +108,7 @@ final class Terms implements Aggregation {
                 ordinals,
                 wanted,
                 bound.open(segment),
-                mostAreDropped ? table -> new PostponedOrdinals(keywords, bound, segment, table, scope) : null);
+                mostAreDropped ? table -> new PostponedOrdinals(keywords, later, segment, table, scope) : null);
     }
 
     /** It opens the segment's file only if the field is not in memory. */
@@ -114,6 +116,7 @@ final class Terms implements Aggregation {
             KeywordColumn keywords,
             Predicate<Object> wanted,
             Aggregations.Bound bound,
+            Aggregations.Bound later,
             LeafReaderContext segment,
             Scope scope) {
         int leastPostponed = children.isEmpty() ? 0 : Thresholds.size(Postponed.LEAST_MATCHES, 8);
@@ -128,7 +131,7 @@ final class Terms implements Aggregation {
             }
 
             private ByOrdinal fromFile() throws IOException {
-                if (fromFile == null) fromFile = byOrdinal(keywords, wanted, bound, segment, scope);
+                if (fromFile == null) fromFile = byOrdinal(keywords, wanted, bound, later, segment, scope);
                 return fromFile;
             }
 
@@ -146,7 +149,7 @@ final class Terms implements Aggregation {
                 counts.count(column, batch, keywords, wanted);
                 if (children.isEmpty()) return;
                 if (postponed == null) {
-                    postponed = new PostponedIds(column, keywords.missing(), bound, segment, scope);
+                    postponed = new PostponedIds(column, keywords.missing(), later, segment, scope);
                     counts.postponed.add(postponed);
                 }
                 postponed.add(batch);

@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import io.sluice.error.SluiceException;
 import io.sluice.search.column.TermIds;
+import io.sluice.search.column.Thresholds;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -97,7 +98,7 @@ public final class Workspace {
 
     /** For memory that would last as long as the buckets, and that the caller can do without. */
     synchronized boolean tryHoldBeside(long bytes) {
-        if (besideBytes + bytes > MAX_BYTES_BESIDE) return false;
+        if (besideBytes + bytes > Thresholds.size(MAX_BYTES_BESIDE, 8 << 10)) return false;
         hold.accept(bytes);
         besideBytes += bytes;
         return true;

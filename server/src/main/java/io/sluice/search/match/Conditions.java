@@ -47,6 +47,11 @@ public final class Conditions {
         this.rewritten = rewritten;
     }
 
+    /** For the same shard. It remembers nothing. */
+    public Conditions blank() {
+        return new Conditions(searcher, lexicon, columns);
+    }
+
     /** For another thread. */
     public Conditions copy() {
         return new Conditions(searcher, lexicon, columns, new HashMap<>(rewritten));
