@@ -115,20 +115,25 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [The filters of aliases filled the heap](bugs/alias-filters-end-nodes.md)
 - [An alias or pattern got a 404 when one index behind it was deleted](bugs/alias-loses-index-404.md)
 - [Four more ways for one text or source to fill the heap](bugs/analysis-siblings.md)
+- [An aggregation's answer compiled synonyms on a network thread](bugs/answer-compiles-on-network-thread.md)
 - [A backup bucket took no copy once a cluster had started on it, and had no limit](bugs/backup-refuses-after-a-look.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
 - [`>5` on a query string's default field was taken for a word](bugs/bare-comparison-was-a-word.md)
+- [A write that waited for a blocked network thread overwrote a newer one](bugs/blocked-network-thread.md)
 - [A boolean's sort value was refused as text](bugs/boolean-search-after-text.md)
 - [A boosted `min_score` had hits, but a total of 0 and empty facets](bugs/boost-dropped-from-min-score.md)
 - [A boost made `query_string` ignore `minimum_should_match`](bugs/boost-drops-minimum-should-match.md)
 - [A node with an older mapping showed buckets as those of an unmapped field](bugs/buckets-shown-by-old-mapping.md)
 - [A bulk went on after a 429](bugs/bulk-after-a-429.md)
 - [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
+- [A second list of synonyms lost an entry that the first one touched](bugs/chained-synonyms-lost-entry.md)
+- [With two `synonym_graph` filters at indexing, `match` missed its own text](bugs/chained-synonyms-match-misses.md)
 - [A second `synonym_graph` filter read its rules without the first](bugs/chained-synonyms.md)
 - [Two searches could spoil each other's look-up of an id](bugs/checked-ids-race.md)
 - [Checked merges of a wide index ended a node](bugs/checked-merge-ends-node.md)
 - [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
 - [A cluster on a copy of a bucket called the original's nodes](bugs/clone-calls-original.md)
+- [A clone of a machine answered beside its original](bugs/clone-skips-the-lease.md)
 - [A scroll or point in time went on reading a closed index](bugs/closed-index-read-by-view.md)
 - [`export` and `load` waited for ever on a connection that fell silent inside an answer](bugs/command-waits-for-half-an-answer.md)
 - [`status` and the other commands failed or stood with one node hung](bugs/commands-and-a-hung-node.md)
@@ -142,6 +147,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A crowd of large requests could all be refused](bugs/crowd-all-refused.md)
 - [A damaged owner record or head outlived its deleted index](bugs/damage-outlives-its-index.md)
 - [One damaged definition kept every node from starting](bugs/damaged-definition-stops-cluster.md)
+- [A damaged list of pins was never written again](bugs/damaged-pins-stay.md)
 - [The only way past a damaged log slot deleted the whole index](bugs/damaged-slot-no-way-out.md)
 - [A damaged snapshot record kept every shard's garbage](bugs/damaged-snapshot-keeps-garbage.md)
 - [A number for a date was read as milliseconds, whatever the field's format](bugs/date-number-read-as-millis.md)
@@ -151,6 +157,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`_delete_by_query` deleted 13 documents where a search showed 5](bugs/delete-by-query-drops-boost.md)
 - [`_delete_by_query` deleted documents that did not match](bugs/delete-by-query-grows.md)
 - [A page of `_delete_by_query` landed after its alias had changed](bugs/delete-by-query-last-page.md)
+- [A `_delete_by_query` deleted documents written just after it began](bugs/delete-by-query-near-its-start.md)
 - [A page of `_delete_by_query` ignored an alias that had been added to exclude its index](bugs/delete-by-query-new-exclusion.md)
 - [`_delete_by_query` emptied the index that its alias had left](bugs/delete-by-query-old-alias.md)
 - [A `_delete_by_query` with many clauses on doc values could never finish](bugs/delete-by-query-thrashes.md)
@@ -164,23 +171,32 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One accepted document failed the export of its index](bugs/export-deep-document.md)
 - [`export` failed on documents of 40 KB](bugs/export-page-too-large.md)
 - [`extended_stats` drifted over many values](bugs/extended-stats-drifts.md)
-- [While the roll fails, a restarted node makes refreshes take 10 s](bugs/failing-roll-slows-refreshes.md)
+- [A key that failed for all nodes moved a healthy node's primaries](bugs/failing-key-deposes-node.md)
+- [While the roll failed, a restarted node made refreshes take 10 s](bugs/failing-roll-slows-refreshes.md)
 - [One failing key stopped every search after a change of controller](bugs/failing-roll-stops-searches.md)
 - [While the roll failed, one side of a partition answered by an old alias](bugs/failing-roll-two-controllers.md)
 - [A filter aggregation on `now` kept its first answer](bugs/filter-aggregation-froze-now.md)
 - [Paging by score skipped hits when a filter required a searched word](bugs/filter-changed-rounding.md)
+- [`filter_path` emptied the error of a write or get by id](bugs/filter-path-empties-error.md)
 - [A long `filter_path` held a network thread for seconds](bugs/filter-path-stalled-node.md)
+- [A long filter under a `terms` aggregation got a 413, which 0.2.0 answered](bugs/filter-under-terms-refused.md)
 - [The first segments of many wide shards filled the heap](bugs/first-segments-end-node.md)
 - [A frozen side that had been dropped took the roll back](bugs/frozen-side-retakes-roll.md)
 - [Four fuzzy words could not be highlighted on a wide index](bugs/fuzzy-highlight-refused.md)
 - [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)
+- [A get through an alias got a 404 after five redirects](bugs/get-404-after-redirects.md)
 - [Gets with `stored_fields` ended a node](bugs/get-stored-fields-ends-node.md)
 - [The rest of a gzip input was dropped in silence](bugs/gzip-silent-end.md)
+- [Nodes without the coordinator kept the restarted rest from electing a controller](bugs/half-the-nodes-block-restart.md)
 - [A drain was forgotten when a partition healed](bugs/heal-forgets-orders.md)
 - [Health stayed green with no controller, and a cut-off node stayed ready](bugs/health-and-readiness-without-a-controller.md)
 - [The high-level Java client's multi-gets found nothing, and its creates were refused](bugs/high-level-client-stand-ins.md)
+- [Highlighting a phrase ran on after the timeout](bugs/highlight-outlives-timeout.md)
 - [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)
+- [A restore kept a setting that it was told to ignore](bugs/ignored-setting-needs-prefix.md)
+- [A text missed itself if it was indexed through a graph](bugs/indexed-synonyms-phrase.md)
 - [The Java clients threw on a missing index's error, and on `_stats`](bugs/java-clients-cannot-read-answers.md)
+- [A search with `now` could get the answer of an earlier one](bugs/joined-search-old-clock.md)
 - [A query string's `analyzer` lowercased a prefix on a keyword](bugs/keyword-prefix-analyzer.md)
 - [Reported lag was too low for a replica that heard late](bugs/lag-counted-from-hearing.md)
 - [A large document that fitted alone got a 413 beside others](bugs/large-document-refused-for-good.md)
@@ -222,10 +238,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A moving copy was dropped as soon as its replacement died](bugs/move-dropped-the-old-copy.md)
 - [A planned move held writes while the shard flushed](bugs/move-waited-for-a-flush.md)
 - [One bad value failed a whole `_msearch`](bugs/msearch-fails-whole.md)
+- [The high-level Java client's `_msearch` in a point in time was refused](bugs/msearch-point-in-time-refused.md)
 - [`terms` and `cardinality` merged -0.0 with 0.0](bugs/negative-zero.md)
 - [An answer that could never fit got a 500 or a 429](bugs/no-room-wrong-status.md)
+- [The high-level Java client could not use `flags` of `simple_query_string`](bugs/numeric-flags-refused.md)
 - [A 404 or 412 that a request cannot have ended the process](bugs/odd-store-error-ends-node.md)
 - [Refuted: a restore could make documents of 0.1.0 pass for current](bugs/old-documents-taken-for-current.md)
+- [A node of the last release held the upgraded cluster's election](bugs/old-node-takes-election.md)
 - [Documents of 0.1.0 sorted as infinitely far by a subfield or a `copy_to` target](bugs/old-places-sorted-as-far.md)
 - [A roll that was read long ago made healthy nodes refuse](bugs/old-roll-refuses.md)
 - [Each page of an older scroll compiled its mapping again for every shard](bugs/old-view-recompiles.md)
@@ -241,8 +260,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A right password with a NUL byte appended was accepted](bugs/password-with-a-zero.md)
 - [`\G` in a pattern matched at every place](bugs/pattern-last-match-anchor.md)
 - [A paused cluster woke and served beside its successor](bugs/paused-cluster-wakes.md)
+- [A phrase ran on after its timeout, and took every search thread](bugs/phrase-outlives-timeout.md)
 - [Connections that sent probes and read nothing ended a node](bugs/pipelined-requests.md)
 - [The aggregations of a point in time followed the newest mapping](bugs/point-in-time-aggregations-new-mapping.md)
+- [A slow search used up its point in time's keep-alive](bugs/point-in-time-expires-under-search.md)
 - [Sixty points in time used up the memory mappings of a node](bugs/points-in-time-exhaust-mappings.md)
 - [Prefixes skipped `truncate`, and went through `pattern_replace`](bugs/prefix-normalizes-otherwise.md)
 - [One accepted number made `pretty` and `filter_path` a 500](bugs/pretty-huge-exponent.md)
@@ -250,13 +271,16 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A key from a test of the store closed a backup bucket](bugs/probe-key-closes-backup.md)
 - [A catalog change that was queued when its node paused was made however late](bugs/queued-change-outlasts-a-pause.md)
 - [A long quoted text on a wide index got a 413](bugs/quoted-text-refused.md)
+- [A second outage of the store stopped searches early](bugs/read-dated-from-first-try.md)
 - [A read-only index took any settings that came with its block](bugs/read-only-took-settings.md)
+- [A refresh waits 10 s for a node that has stopped as planned (open)](bugs/refresh-waits-for-stopped-node.md)
 - [A repeated alias swap was acknowledged without its barrier](bugs/repeated-swap-skips-barrier.md)
 - [`*,*,…` in an `_msearch` header took memory without bound](bugs/repeated-wildcards.md)
 - [A replaced node woke and served beside its twin](bugs/replaced-node.md)
 - [A `=>` rule removed words that a query still needed](bugs/replacing-synonyms-among-forms.md)
 - [Acknowledged writes ended each node that replayed them](bugs/replay-ends-every-node.md)
 - [A node that restarted inside a partition acknowledged changes alone](bugs/restart-founds-cluster.md)
+- [A restart read every file before it served](bugs/restart-reads-every-file.md)
 - [A planned restart reset connections](bugs/restart-resets-connections.md)
 - [A waiting restore answered 200 with no shard restored](bugs/restore-answers-200-early.md)
 - [A write landed by an alias's old meaning after a restore had changed it](bugs/restore-skips-barrier.md)
@@ -264,7 +288,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A restore dropped an alias, or refused a sound snapshot for one](bugs/restore-spoils-aliases.md)
 - [A restore of a damaged snapshot never answered](bugs/restore-waits-for-ever.md)
 - [A retry that was held up for ten minutes could apply twice](bugs/retry-held-for-ten-minutes.md)
+- [A side for which the roll failed answered by an old alias](bugs/roll-fails-on-one-side.md)
+- [The whole cluster depended on one key](bugs/roll-has-one-key.md)
 - [Rot in terms or doc values could outlive its disk](bugs/rot-became-permanent.md)
+- [Rot under a running node was searched](bugs/rot-reaches-search.md)
 - [A chain of token filters ended a node, or never ended](bugs/runaway-analysis.md)
 - [A long scroll had too many ids to clear it with](bugs/scroll-ids-without-end.md)
 - [A scroll ended early or repeated hits when its mapping changed](bugs/scroll-new-mapping.md)
@@ -276,14 +303,17 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A merge waited for ever after its replica moved](bugs/shared-dictionary-stops-merge.md)
 - [One filter for many aliases held up the catalog](bugs/shared-filter-stalls-catalog.md)
 - [A list that many analyzers named was compiled for each](bugs/shared-lists-compiled-again.md)
-- [`edge_ngram` cuts a synonym that has a short word](bugs/short-gram-cuts-synonym.md)
+- [`edge_ngram` cut a synonym that had a short word](bugs/short-gram-cuts-synonym.md)
 - [Silent connections shut out every user, or held the whole budget](bugs/silent-clients.md)
+- [A phrase with `slop` and several synonyms was refused](bugs/sloppy-synonyms-refused.md)
 - [On overloaded cores a planned hand-over holds writes for over 1 s (open)](bugs/slow-hand-over.md)
 - [A slow name server had healthy nodes taken for dead](bugs/slow-name-server.md)
 - [A search that took over 10 s could never answer](bugs/slow-search-never-answered.md)
 - [A slow search ran twice, and a slow page used up its scroll's keep-alive](bugs/slow-search-outlasts-its-hold.md)
+- [A slow search ran twice if a fast shard published meanwhile](bugs/slow-search-ran-twice.md)
 - [Ten small answers differed from OpenSearch's](bugs/small-differences.md)
-- [Replicas on a node with a smaller heap than their primaries' stop serving (open)](bugs/small-heap-replica.md)
+- [Replicas on a node with a smaller heap than their primaries' stopped serving](bugs/small-heap-replica.md)
+- [Small changes of mappings passed the catalog's limit without end](bugs/small-mapping-changes-add-up.md)
 - [Deleting `*,-monthly-*` also deleted the snapshots that it excluded](bugs/snapshot-exclusion-ignored.md)
 - [A starting node listed no nodes](bugs/sniff-lists-no-nodes.md)
 - [A returning replica never served, since its stale view filled the disk](bugs/stale-view-fills-disk.md)
@@ -291,16 +321,17 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A client that read a large answer steadily was cut off](bugs/steady-reader-cut-off.md)
 - [A stopping node waited 30 s for a takeover that could not finish](bugs/stop-waits-for-stuck-takeover.md)
 - [A stop word before a synonym changed hits and ranking](bugs/stop-word-changes-synonym-query.md)
+- [A text missed itself if one of its stop words had a synonym](bugs/stop-word-synonym.md)
 - [A store that turned unsafe lost writes until its next test](bugs/store-turns-unsafe.md)
 - [Settings were stored with other text than was accepted](bugs/stored-settings-differ.md)
 - [Two copies that could not be loaded held up every drain](bugs/stuck-moves-blocked-drains.md)
 - [One shard whose upload kept failing stopped every index on its writer](bugs/stuck-upload-stopped-its-writer.md)
 - [A bucket with versioning suspended kept a marker for every deleted object](bugs/suspended-versioning-keeps-markers.md)
 - [An alias swap failed an item because another index had its id](bugs/swap-fails-item-with-shared-id.md)
+- [Each word with two equal forms doubled the lookup of a synonym](bugs/synonym-lookup-doubles.md)
 - [The fix for stop words in synonyms refused phrases, missed one, and could end a node](bugs/synonym-paths-multiply.md)
 - [A phrase with synonyms lost the gaps of its stop words](bugs/synonym-phrase-lost-gaps.md)
 - [A phrase over overlapping synonyms ran for minutes after its timeout](bugs/synonym-phrase-outlives-timeout.md)
-- [Three phrases with synonyms that still fail](bugs/synonym-phrases-open.md)
 - [A text missed itself if a synonym started or ended with a stop word](bugs/synonym-stop-phrase.md)
 - [`synonym_graph` lost the gaps and branches of the filters before it](bugs/synonyms-after-other-filters.md)
 - [The compiled synonyms of many indices ended a node](bugs/synonyms-of-many-indices.md)
@@ -314,9 +345,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One partition gave two controllers, and each side used old aliases](bugs/two-controllers.md)
 - [Health said nothing of a definition that did not compile](bugs/uncompilable-definition-unreported.md)
 - [Analysis that yields little stopped a shard for minutes](bugs/uncounted-analysis-stalls-writes.md)
+- [Unfinished TLS handshakes had no limit](bugs/unfinished-handshakes.md)
 - [Four differences from OpenSearch were meant, but not listed](bugs/unlisted-differences.md)
 - [A copy that could not open its folder stopped its writer's cleanup](bugs/unopened-copy-stops-cleanup.md)
 - [A 414 or 431 had no error body](bugs/unreadable-request-empty-error.md)
+- [Too many trailers, or a bad chunk, got no answer](bugs/unreadable-trailers-unanswered.md)
 - [A node ran without the flag that keeps JDK 25 from dropping locks](bugs/unsafe-compiler-flag.md)
 - [An update dropped a number that was the same double as the old one](bugs/update-drops-close-decimal.md)
 - [An update of a large array ended its primary, and then the next](bugs/update-ends-every-node.md)
@@ -334,6 +367,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A woken controller overwrote its successor's roll](bugs/woken-controller-overwrites-orders.md)
 - [A woken or cut-off node read by an old alias](bugs/woken-node-old-catalog.md)
 - [A small write compiled long synonyms on a network thread](bugs/write-compiles-on-network-thread.md)
+- [A write that waited on a cut link overwrote newer ones](bugs/write-held-on-a-link.md)
 - [A writer that ended while there was no controller stayed down](bugs/writer-ends-without-a-controller.md)
 - [Writes landed after a close, block or alias swap was acknowledged](bugs/writes-after-a-close.md)
 - [Wrong passwords kept out every user whom a node had not yet seen](bugs/wrong-passwords-lock-out.md)
