@@ -1,7 +1,6 @@
 package io.sluice.index.document;
 
 import java.io.IOException;
-import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.StoredFieldVisitor;
@@ -26,9 +25,6 @@ public final class StoredDocuments {
     public StoredDocument read(int docId, boolean withSource) throws IOException {
         Visitor visitor = new Visitor(withSource);
         fields.document(docId, visitor);
-        // A page of zeros reads as a first document with no values, checksum and all.
-        if (visitor.header.length == 0)
-            throw new CorruptIndexException("a document has no header", "document " + docId);
         return StoredDocument.decode(visitor.header, visitor.source);
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.index.codec.stored;
 
-import io.sluice.binary.Crc32c;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 import org.apache.lucene.codecs.StoredFieldsFormat;
@@ -54,10 +53,5 @@ public final class PackedFieldsFormat extends StoredFieldsFormat {
         boolean standsAlone = merge != null && merge.estimatedMergeBytes() > LARGEST_SHARING_BYTES;
         Dictionary shared = standsAlone ? null : policy.shareDictionary(segment);
         return new PackedFieldsWriter(directory.createOutput(fileOf(segment), context), segment, policy, shared);
-    }
-
-    /** It covers the doc id, so that a damaged offset cannot lead to another document. */
-    static int checksumOfHeads(int doc, byte[] heads) {
-        return Crc32c.of(heads) ^ doc;
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.index.codec.stored;
 
-import io.sluice.binary.Crc32c;
 import io.sluice.index.codec.checked.NotedBlocks;
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
@@ -26,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one segment's stored fields. Each thread has a clone of its own. */
 final class PackedFieldsReader extends StoredFieldsReader {
-    /** What the clones share. */
+    /** What the clones share. A part from release 0.2.0 has no checksums. */
     private record Trailer(
-            boolean checked,
+            @Nullable Checksums checksums,
             FieldInfos fields,
             int docs,
             long offsetsStart,
@@ -72,12 +71,13 @@ final class PackedFieldsReader extends StoredFieldsReader {
             if (length != end - in.getFilePointer() - (checked ? Integer.BYTES : 0)
                     || offsetsStart < 0
                     || offsetsStart > trailerStart) throw damaged("the trailer", in);
-            byte[] bytes = readValue(in, length, checked);
+            Checksums checksums = checked ? Checksums.of(segment) : null;
+            byte[] bytes = readValue(in, length, checksums);
             Dictionary dictionary = bytes.length == 0 ? DictionaryFiles.open(segment) : Dictionary.of(bytes);
             return new PackedFieldsReader(
                     in,
                     new Trailer(
-                            checked, fields, segment.maxDoc(), offsetsStart, trailerStart - offsetsStart, dictionary),
+                            checksums, fields, segment.maxDoc(), offsetsStart, trailerStart - offsetsStart, dictionary),
                     true);
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(in);
@@ -90,8 +90,8 @@ final class PackedFieldsReader extends StoredFieldsReader {
         long start = startOf(doc);
         if (start < 0 || start >= trailer.offsetsStart) throw damaged("a document's offset", in);
         in.seek(start);
-        if (trailer.checked) {
-            ByteArrayDataInput heads = readHeads(doc);
+        if (trailer.checksums != null) {
+            ByteArrayDataInput heads = readHeads(doc, trailer.checksums);
             while (!heads.eof()) {
                 if (!visitValue(heads, visitor)) return;
             }
@@ -102,11 +102,11 @@ final class PackedFieldsReader extends StoredFieldsReader {
         }
     }
 
-    private ByteArrayDataInput readHeads(int doc) throws IOException {
+    private ByteArrayDataInput readHeads(int doc, Checksums checksums) throws IOException {
         int length = in.readVInt();
         if (length < 0 || length > PackedFieldsFormat.MAX_HEADS_BYTES) throw damaged("a document's start", in);
         byte[] heads = readBytes(in, length);
-        if (in.readInt() != PackedFieldsFormat.checksumOfHeads(doc, heads)) throw damaged("a document's start", in);
+        if (in.readInt() != checksums.ofHeads(doc, heads)) throw damaged("a document's start", in);
         return new ByteArrayDataInput(heads);
     }
 
@@ -119,10 +119,10 @@ final class PackedFieldsReader extends StoredFieldsReader {
         int length = packing == Packing.PLAIN ? stored : heads.readVInt();
         switch (visitor.needsField(field)) {
             case YES -> {
-                Value value = new Value(packing, readValue(in, stored, trailer.checked), length, trailer.dictionary);
+                Value value = new Value(packing, readValue(in, stored, trailer.checksums), length, trailer.dictionary);
                 visitor.binaryField(field, new StoredFieldDataInput(value, length));
             }
-            case NO -> in.skipBytes(trailer.checked ? stored + Integer.BYTES : stored);
+            case NO -> in.skipBytes(trailer.checksums != null ? stored + Integer.BYTES : stored);
             case STOP -> {
                 return false;
             }
@@ -130,9 +130,10 @@ final class PackedFieldsReader extends StoredFieldsReader {
         return true;
     }
 
-    private static byte[] readValue(IndexInput in, int length, boolean checked) throws IOException {
+    private static byte[] readValue(IndexInput in, int length, @Nullable Checksums checksums) throws IOException {
+        long start = in.getFilePointer();
         byte[] bytes = readBytes(in, length);
-        if (checked && in.readInt() != Crc32c.of(bytes)) throw damaged("a stored value", in);
+        if (checksums != null && in.readInt() != checksums.ofValue(start, bytes)) throw damaged("a stored value", in);
         return bytes;
     }
 

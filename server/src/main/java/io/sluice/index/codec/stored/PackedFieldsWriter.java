@@ -1,6 +1,5 @@
 package io.sluice.index.codec.stored;
 
-import io.sluice.binary.Crc32c;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +28,7 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
     private record Field(int number, Value value) {}
 
     private final IndexOutput out;
+    private final Checksums checksums;
     private final PackingPolicy policy;
     private final boolean sharesDictionary;
     private final PackedLongValues.Builder starts = PackedLongValues.monotonicBuilder(PackedInts.COMPACT);
@@ -43,6 +43,7 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
         this.sharesDictionary = shared != null;
         if (shared != null) packer = new Packer(shared, policy.leastBytes());
         this.out = out;
+        this.checksums = Checksums.of(segment);
         this.policy = policy;
         try {
             CodecUtil.writeIndexHeader(out, PackedFieldsFormat.NAME, PackedFieldsFormat.VERSION, segment.getId(), "");
@@ -120,13 +121,14 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
         starts.add(out.getFilePointer());
         out.writeVInt(heads.length);
         out.writeBytes(heads, heads.length);
-        out.writeInt(PackedFieldsFormat.checksumOfHeads(doc, heads));
+        out.writeInt(checksums.ofHeads(doc, heads));
         for (Value value : values) writeChecked(value.stored);
     }
 
     private void writeChecked(byte[] bytes) throws IOException {
+        int checksum = checksums.ofValue(out.getFilePointer(), bytes);
         out.writeBytes(bytes, bytes.length);
-        out.writeInt(Crc32c.of(bytes));
+        out.writeInt(checksum);
     }
 
     @Override

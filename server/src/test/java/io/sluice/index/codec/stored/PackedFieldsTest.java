@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PackedFieldsTest {
     private static final long SMALL = 10;
     private static final long LARGE = 1_000_000;
+    private static final int ALIKE_BYTES = 20;
 
     private final Random random = new Random(1);
     private final Directory directory = new ByteBuffersDirectory();
@@ -127,6 +130,73 @@ class PackedFieldsTest {
                 bytes.put(bit / Byte.SIZE, right);
             }
             assertThat(refused).isGreaterThan(60 * Byte.SIZE);
+        }
+    }
+
+    /** As after a write that the disk lost or misplaced. The two segments have their documents at the same places. */
+    @Test
+    void noBytesOfAnotherSegmentAreRead(@TempDir Path folder) throws IOException {
+        Path other = writeAlike(folder.resolve("other"));
+        ByteBuffer stale = ByteBuffer.wrap(Files.readAllBytes(other));
+        assertRefusedOrRight(writeAlike(folder.resolve("own")), (bytes, at) -> {
+            bytes.put(at, stale, at, Math.min(2 * ALIKE_BYTES, bytes.limit() - at));
+        });
+    }
+
+    @Test
+    void noValueOfAnotherDocumentIsRead(@TempDir Path folder) throws IOException {
+        Path part = writeAlike(folder);
+        int first = Files.readString(part, StandardCharsets.ISO_8859_1).indexOf("the value");
+        assertRefusedOrRight(part, (bytes, at) -> {
+            bytes.put(at, bytes, first, Math.min(ALIKE_BYTES + Integer.BYTES, bytes.limit() - at));
+        });
+    }
+
+    /** The checksum of no bytes is zero too. */
+    @Test
+    void zerosAreNotReadAsADocumentWithNoValues(@TempDir Path folder) throws IOException {
+        assertRefusedOrRight(writeAlike(folder), (bytes, at) -> {
+            bytes.put(at, new byte[Math.min(ALIKE_BYTES, bytes.limit() - at)]);
+        });
+    }
+
+    /** Returns the stored fields of a new segment, whose values differ and have one length. */
+    private Path writeAlike(Path folder) throws IOException {
+        IndexWriterConfig config =
+                new IndexWriterConfig().setCodec(new SluiceCodec(() -> SMALL)).setUseCompoundFile(false);
+        try (Directory onDisk = new MMapDirectory(folder);
+                IndexWriter writer = new IndexWriter(onDisk, config)) {
+            for (int doc = 0; doc < 3; doc++) {
+                byte[] value = "the value %010d".formatted(nextId++).getBytes(StandardCharsets.UTF_8);
+                writer.addDocument(List.of(new StoredField("source", value)));
+            }
+        }
+        return folder.resolve("_0.fdt");
+    }
+
+    /** Does that damage at each place in turn, under an open reader, and reads each document by itself. */
+    private static void assertRefusedOrRight(Path part, ObjIntConsumer<ByteBuffer> damage) throws IOException {
+        try (Directory onDisk = new MMapDirectory(part.getParent());
+                DirectoryReader reader = DirectoryReader.open(onDisk);
+                FileChannel file = FileChannel.open(part, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer bytes = file.map(FileChannel.MapMode.READ_WRITE, 0, file.size());
+            byte[] right = Files.readAllBytes(part);
+            List<String> whole = describeAll(reader);
+            int refused = 0;
+            for (int at = 0; at < right.length; at++) {
+                damage.accept(bytes, at);
+                for (int doc = 0; doc < whole.size(); doc++) {
+                    try {
+                        assertThat(reader.storedFields().document(doc))
+                                .as("byte %d", at)
+                                .hasToString(whole.get(doc));
+                    } catch (IOException _) {
+                        refused++;
+                    }
+                }
+                bytes.put(0, right);
+            }
+            assertThat(refused).isPositive();
         }
     }
 
