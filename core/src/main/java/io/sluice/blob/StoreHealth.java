@@ -57,12 +57,9 @@ public final class StoreHealth {
         return stuckWrites(millis).findFirst().orElse(null);
     }
 
-    /** The same, of those that are not known to fail for their keys alone. */
-    public @Nullable Trouble suspectWrite(long millis) {
-        return stuckWrites(millis)
-                .filter(trouble -> !trouble.isOnlyThisKey())
-                .findFirst()
-                .orElse(null);
+    /** All such writes, oldest first, but for those whose like has worked here. */
+    public List<Trouble> suspectWrites(long millis) {
+        return stuckWrites(millis).filter(trouble -> !trouble.hasLikeWorked()).toList();
     }
 
     private Stream<Trouble> stuckWrites(long millis) {

@@ -39,7 +39,11 @@ public final class Trouble implements AutoCloseable {
 
     /** The like has just worked here too. Unless the store has simply recovered, it fails this very key. */
     public void onLikeWorked() {
-        keyBlamedFromFailure = Math.min(keyBlamedFromFailure, failures + 2);
+        if (failures > 0) keyBlamedFromFailure = Math.min(keyBlamedFromFailure, failures + 2);
+    }
+
+    boolean hasLikeWorked() {
+        return keyBlamedFromFailure != Integer.MAX_VALUE;
     }
 
     boolean isOnlyThisKey() {

@@ -60,22 +60,36 @@ public final class WriteTrials {
         long gap = LOOK_EVERY_MILLIS;
         while (true) {
             fibers.sleep(LOOK_EVERY_MILLIS);
-            Trouble stuck = bucket.health().suspectWrite(STUCK_MILLIS);
-            if (stuck == null) {
+            List<Trouble> suspects = bucket.health().suspectWrites(STUCK_MILLIS);
+            if (suspects.isEmpty()) {
                 gap = LOOK_EVERY_MILLIS;
             } else if (convalescing) {
-                stuck.onWorkedElsewhere(true);
+                suspects.getFirst().onWorkedElsewhere(true);
+            } else if (acquits(suspects.getFirst())) {
+                gap = LOOK_EVERY_MILLIS;
             } else {
-                if (!stuck.isOnlyHere() && worksElsewhere(stuck.errand())) {
-                    boolean failsHere = !worksAtOnce(stuck.errand());
-                    if (failsHere || differsForASuccessor(stuck.errand().key())) stuck.onWorkedElsewhere(failsHere);
-                    else stuck.onLikeWorked();
-                }
-                if (stuck.isOnlyHere()) convalesce(stuck.errand());
+                if (suspects.getFirst().isOnlyHere())
+                    convalesce(suspects.getFirst().errand());
                 fibers.sleep(gap);
                 gap = Math.min(LONGEST_GAP_MILLIS, 2 * gap);
             }
         }
+    }
+
+    /** Tries the like on both nodes, and says whether that has cleared this one. */
+    private boolean acquits(Trouble stuck) {
+        List<Trouble> failing = bucket.health().suspectWrites(0);
+        if (stuck.isOnlyHere() || !worksElsewhere(stuck.errand())) return false;
+        boolean failsHere = !worksAtOnce(stuck.errand());
+        if (failsHere || differsForASuccessor(stuck.errand().key())) {
+            stuck.onWorkedElsewhere(failsHere);
+            return false;
+        }
+        // A failover claims many shards at once, and they cannot wait for a trial each.
+        failing.stream()
+                .filter(trouble -> !differsForASuccessor(trouble.errand().key()))
+                .forEach(Trouble::onLikeWorked);
+        return true;
     }
 
     /** If the like works on both nodes, the store fails that very key, and a failover helps only by bringing another key. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
+import io.sluice.blob.StoreHealth;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.sim.SimBucket;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,13 +48,45 @@ final class WriteTrialsTest {
                 .isTrue();
     }
 
-    private boolean isBlamed(String key, Predicate<String> failsHere, Predicate<String> failsElsewhere) {
-        start("b", failsElsewhere);
-        Node node = start("a", failsHere);
+    @Test
+    void theClaimsOfAFailoverDoNotWaitForATrialEach() {
+        start("b", _ -> false);
+        Node node = start("a", key -> key.startsWith("shards/"));
+        List<String> keys = IntStream.range(0, 200)
+                .mapToObj(shard -> "shards/i." + shard + "/owner")
+                .toList();
+        for (String key : keys) {
+            write(node, key);
+            world.runFor(50);
+        }
+        StoreHealth health = node.bucket().health();
+        assertThat(world.runUntil(() -> keys.stream().allMatch(health::failsAlone), 5_000))
+                .isTrue();
+        assertThat(health.failingMillis()).isLessThan(1_000);
+    }
+
+    @Test
+    void aFailingLogCountsBehindManyFailingClaims() {
+        start("b", _ -> false);
+        Node node = start("a", key -> key.startsWith("shards/") || key.startsWith("writers/"));
+        for (int shard = 0; shard < 48; shard++) write(node, "shards/i." + shard + "/owner");
+        world.runFor(100);
+        write(node, "writers/a-1/log/1");
+        assertThat(world.runUntil(() -> node.bucket().health().failingMillis() >= 3_000, 6_000))
+                .isTrue();
+    }
+
+    private static void write(Node node, String key) {
         node.fibers()
                 .start(() -> node.bucket()
                         .requests(Priority.URGENT, () -> true)
                         .putWhole(key, BlobStore.Body.of(new byte[1])));
+    }
+
+    private boolean isBlamed(String key, Predicate<String> failsHere, Predicate<String> failsElsewhere) {
+        start("b", failsElsewhere);
+        Node node = start("a", failsHere);
+        write(node, key);
         return world.runUntil(() -> node.bucket().health().failingMillis() >= 3_000, 60_000);
     }
 
