@@ -12,22 +12,23 @@ import org.jspecify.annotations.Nullable;
 final class ShardField {
     final ShardFields all;
     private final String name;
-    private final AtomicReferenceArray<@Nullable TermsEnum> idle;
+    private final @Nullable AtomicReferenceArray<@Nullable TermsEnum> idle;
     private volatile @Nullable CollectionStatistics statistics;
 
-    ShardField(String name, ShardFields all) {
+    /** @param keepsDictionaries false to open one for each use. Nothing counts those that are kept. */
+    ShardField(String name, ShardFields all, boolean keepsDictionaries) {
         this.name = name;
         this.all = all;
-        this.idle = new AtomicReferenceArray<>(all.segments.size());
+        this.idle = keepsDictionaries ? new AtomicReferenceArray<>(all.segments.size()) : null;
     }
 
     TermsEnum borrow(LeafReaderContext segment) throws IOException {
-        TermsEnum known = idle.getAndSet(segment.ord, null);
+        TermsEnum known = idle == null ? null : idle.getAndSet(segment.ord, null);
         return known != null ? known : Terms.getTerms(segment.reader(), name).iterator();
     }
 
     void giveBack(LeafReaderContext segment, TermsEnum dictionary) {
-        idle.setRelease(segment.ord, dictionary);
+        if (idle != null) idle.setRelease(segment.ord, dictionary);
     }
 
     /** Some document must have the field. */
