@@ -1,7 +1,6 @@
 package io.sluice.rest.document;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -76,7 +75,7 @@ final class DeleteByQuery {
     private final Age ageAtStart;
     private final long startMillis = System.currentTimeMillis();
     private final long startNanos;
-    private final ArrayNode failures = Json.MAPPER.createArrayNode();
+    private final DeletionFailures failures = new DeletionFailures();
     private long total;
     private long deleted;
     private long batches;
@@ -164,7 +163,7 @@ final class DeleteByQuery {
                 indices = survivors.among(indices).join();
             if (refresh) survivors.apply(indices, router::refresh).join();
         } catch (CompletionException e) {
-            note(String.join(",", expression.parts()), null, Errors.explain(e));
+            failures.add(String.join(",", expression.parts()), null, Errors.explain(e));
         }
         ObjectNode body = Json.object()
                 .put("took", age().toMillis())
@@ -177,26 +176,8 @@ final class DeleteByQuery {
         body.putObject("retries").put("bulk", retries).put("search", 0);
         body.put("throttled_millis", 0)
                 .put("requests_per_second", -1.0)
-                .put("throttled_until_millis", 0)
-                .set("failures", failures);
-        return RestResponse.json(status(), body);
-    }
-
-    /** A 4xx says that nothing was deleted. Only a conflict's does not, since OpenSearch's clients act on that status. */
-    private int status() {
-        return deleted > 0
-                        && failures.valueStream()
-                                .map(failure -> failure.path("status").asInt())
-                                .anyMatch(code -> code != 409)
-                ? Math.max(503, highestStatus())
-                : highestStatus();
-    }
-
-    private int highestStatus() {
-        return failures.valueStream()
-                .mapToInt(failure -> failure.path("status").asInt())
-                .max()
-                .orElse(200);
+                .put("throttled_until_millis", 0);
+        return failures.answer(body, deleted > 0);
     }
 
     /**
@@ -348,14 +329,7 @@ final class DeleteByQuery {
 
     /** What a deleted index fails with is no failure, since its documents are gone too. Its name is judged at the end. */
     private void fail(Shard shard, @Nullable String id, SluiceException cause) {
-        if (exists(shard.index())) note(shard.index().name(), id, cause);
+        if (exists(shard.index())) failures.add(shard.index().name(), id, cause);
     }
 
-    private void note(String index, @Nullable String id, SluiceException cause) {
-        failures.addObject()
-                .put("index", index)
-                .put("id", id)
-                .put("status", cause.status())
-                .set("cause", Errors.cause(cause));
-    }
 }
