@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node claims for the things that a search makes anew for each shard and field. */
 class SearchMemoryTest {
@@ -96,12 +97,53 @@ class SearchMemoryTest {
             {'bool':{'must_not':{'terms':{'brand':['a','b','c','d','e','f','g','h']}}}} | 8
             {'prefix':{'brand':'a'}} | 16
             {'wildcard':{'title':'o*k'}} | 16
+            {'prefix':{'body':'common'}} | 16
             {'fuzzy':{'title':'oak'}} | 16
+            {'fuzzy':{'body':'common1'}} | 20
             """)
-    void soAreThoseThatStandForSeveralTerms(String filter, int terms) throws IOException {
+    void soAreThoseThatStandForSeveralTerms(String filter, int terms, @TempDir Path root) throws IOException {
+        // One segment, large enough for Lucene's own postings.
+        rig.close();
+        rig = new SearchRig(root, 1);
+        String document = "{'brand':['b','c','d','e','f','g','h','%s'],'title':'%s','body':'%s'}"
+                .formatted("a" + words("','a%x", 15), words("o%xk ", 16), words("common%d ", 20));
+        rig.load(Collections.nCopies(9_000, document).toArray(String[]::new));
+        assertThat(claimedByFilters(filter)).isGreaterThan(200 * 3_000L * terms);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'prefix':{'title':'o'}}",
+                "{'wildcard':{'title':'*x*'}}",
+                "{'fuzzy':{'title':'oak'}}",
+                "{'prefix':{'body':'rare'}}",
+                "{'terms':{'brand':['a','b','c','d','e','f','g','h']}}"
+            })
+    void butNotForTermsThatTheyDoNotKeepOpen(String filter) throws IOException {
+        rig.load(Collections.nCopies(SHARDS * 4, "{'body':'" + words("rare%d ", 20) + "'}")
+                .toArray(String[]::new));
+        assertThat(claimedByFilters(filter)).isLessThan(200 * 3_000L * 8);
+    }
+
+    @Test
+    void aPatternTakesMoreInALargeSegment(@TempDir Path root) throws IOException {
+        rig.close();
+        rig = new SearchRig(root, 1);
+        String document = "{'title':'" + words("o%x ", 16) + "'}";
+        rig.load(document);
+        assertThat(claimedByFilters("{'prefix':{'title':'o'}}")).isBetween(200 * 16 * 1_300L, 200 * 16 * 2_500L);
+        rig.load(Collections.nCopies(9_000, document).toArray(String[]::new));
+        assertThat(claimedByFilters("{'prefix':{'title':'o'}}")).isGreaterThan(200 * 16 * 5_700L);
+    }
+
+    private static String words(String format, int count) {
+        return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining());
+    }
+
+    private long claimedByFilters(String filter) throws IOException {
         String filters = String.join(",", Collections.nCopies(200, filter));
-        assertThat(claimedBy("{'size':0,'aggs':{'a':{'filters':{'filters':[" + filters + "]}}}}"))
-                .isGreaterThan(200 * 3_000L * terms);
+        return claimedBy("{'size':0,'aggs':{'a':{'filters':{'filters':[" + filters + "]}}}}");
     }
 
     @Test

@@ -174,9 +174,7 @@ final class DeleteByQuery {
                 .put("version_conflicts", conflicts)
                 .put("noops", 0);
         body.putObject("retries").put("bulk", retries).put("search", 0);
-        body.put("throttled_millis", 0)
-                .put("requests_per_second", -1.0)
-                .put("throttled_until_millis", 0);
+        body.put("throttled_millis", 0).put("requests_per_second", -1.0).put("throttled_until_millis", 0);
         return failures.answer(body, deleted > 0);
     }
 
@@ -331,5 +329,4 @@ final class DeleteByQuery {
     private void fail(Shard shard, @Nullable String id, SluiceException cause) {
         if (exists(shard.index())) failures.add(shard.index().name(), id, cause);
     }
-
 }

@@ -219,7 +219,7 @@ public final class LuceneSearch {
                     plan.schema,
                     part.scanner.conditions(),
                     candidates,
-                    new OpenFilters(plan, pulse)::compile,
+                    new OpenFilters(plan, part.scanner)::compile,
                     plan::now,
                     terms,
                     workspace,

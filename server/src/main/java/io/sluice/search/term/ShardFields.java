@@ -35,7 +35,8 @@ final class ShardFields {
     ShardField get(String name) {
         ShardField known = fields.get(name);
         if (known != null) return known;
-        // A mapping may have a thousand fields, and a search of them all must not hold a dictionary for each in every segment.
+        // A mapping may have a thousand fields, and a search of them all must not hold a dictionary for each in every
+        // segment.
         if (fields.size() >= MAX_FIELDS) return new ShardField(name, this, false);
         return fields.computeIfAbsent(name, _ -> new ShardField(name, this, true));
     }

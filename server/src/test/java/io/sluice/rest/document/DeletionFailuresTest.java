@@ -24,7 +24,8 @@ class DeletionFailuresTest {
     void anyStatusButAConflictsHasAnErrorBesideTheCounts(String statuses, int deleted, int status, String type) {
         DeletionFailures failures = new DeletionFailures();
         String[] each = statuses.split(" ", -1);
-        for (String code : each) failures.add("items", "1", new SluiceException(Integer.parseInt(code), "e" + code, "why"));
+        for (String code : each)
+            failures.add("items", "1", new SluiceException(Integer.parseInt(code), "e" + code, "why"));
         RestResponse answer = failures.answer(Json.object().put("deleted", deleted), deleted > 0);
         JsonNode body = Json.parse(answer.body());
         assertThat(answer.status()).isEqualTo(status);

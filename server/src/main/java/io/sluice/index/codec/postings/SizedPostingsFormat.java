@@ -9,6 +9,7 @@ import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.Fields;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.MergeState;
+import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.store.FlushInfo;
@@ -36,11 +37,13 @@ public final class SizedPostingsFormat extends PostingsFormat {
         this.large = large;
     }
 
+    public static boolean isLean(SegmentInfo segment) {
+        return segment.getAttribute(LEAN_ATTRIBUTE) != null;
+    }
+
     @Override
     public FieldsProducer fieldsProducer(SegmentReadState state) throws IOException {
-        return state.segmentInfo.getAttribute(LEAN_ATTRIBUTE) != null
-                ? LeanFields.open(state)
-                : large.fieldsProducer(state);
+        return isLean(state.segmentInfo) ? LeanFields.open(state) : large.fieldsProducer(state);
     }
 
     @Override
