@@ -13,6 +13,8 @@ So the copies are claimed, and a match that would take over 2 billion steps is a
 
 We then claimed only the largest segment's copies. An independent test ended a node with 8 cores, whose threads share a count and each had one. Now each thread claims its own, also in a phrase over longer synonyms.
 
+Another test got around the view with a `boost`, since Lucene weighs a boosted query without asking the searcher. The searcher now looks inside it.
+
 **Cost.** One more call for each position of a word that often repeats, and a few small objects for each phrase and segment.
 
 **Test.** `StoppableSearcherTest`.

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiPhraseQuery;
@@ -33,17 +34,23 @@ public class StoppableSearcher extends IndexSearcher {
 
     @Override
     public Weight createWeight(Query query, ScoreMode mode, float boost) throws IOException {
-        PhraseWatch watch = switch (query) {
-            case PhraseQuery _ -> PhraseWatch.ofPlainPhrase(listener);
-            case MultiPhraseQuery phrase -> PhraseWatch.of(phrase, listener);
-            default -> null;
-        };
+        PhraseWatch watch = watchOf(query);
         if (watch == null) return super.createWeight(query, mode, boost);
         IndexSearcher watched = new IndexSearcher(WatchedPositions.of(getIndexReader(), watch));
         watched.setSimilarity(getSimilarity());
         Weight weight = new OnTwinSegments(query.createWeight(watched, mode, boost), watched);
         QueryCache cache = getQueryCache();
         return cache == null || mode.needsScores() ? weight : cache.doCache(weight, getQueryCachingPolicy());
+    }
+
+    private @Nullable PhraseWatch watchOf(Query query) {
+        return switch (query) {
+            case PhraseQuery _ -> PhraseWatch.ofPlainPhrase(listener);
+            case MultiPhraseQuery phrase -> PhraseWatch.of(phrase, listener);
+            // Unlike other queries, it weighs its inner one without asking the searcher.
+            case BoostQuery boosted -> watchOf(boosted.getQuery());
+            default -> null;
+        };
     }
 
     /** Runs a weight on another searcher's view of the same segments. */

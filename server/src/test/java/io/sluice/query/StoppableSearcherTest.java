@@ -23,11 +23,17 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
@@ -57,11 +63,22 @@ class StoppableSearcherTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aPhraseIsStoppedWithinOneDocument(int slop) throws IOException {
-        IndexSearcher searcher = new StoppableSearcher(index(List.of("ha ".repeat(2_000))), _ -> {
+        IndexSearcher searcher = new StoppableSearcher(index(List.of("ha ho ho ".repeat(2_000) + "ha ha ha")), _ -> {
             throw new CancellationException();
         });
         Query phrase = new PhraseQuery(slop, FIELD, "ha", "ha", "ha");
-        assertThatThrownBy(() -> searcher.search(phrase, 1)).isInstanceOf(CancellationException.class);
+        Query boosted = new BoostQuery(phrase, 2);
+        Query other = new TermQuery(new Term(FIELD, "ho"));
+        for (Query query : List.of(
+                phrase,
+                boosted,
+                new BoostQuery(new ConstantScoreQuery(phrase), 2),
+                new DisjunctionMaxQuery(List.of(boosted, other), 0),
+                new BooleanQuery.Builder()
+                        .add(boosted, Occur.SHOULD)
+                        .add(other, Occur.SHOULD)
+                        .build()))
+            assertThatThrownBy(() -> searcher.search(query, 1), "%s", query).isInstanceOf(CancellationException.class);
     }
 
     @Test
