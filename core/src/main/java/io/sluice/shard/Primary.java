@@ -29,8 +29,8 @@ public interface Primary {
     /** Flushes, and returns a snapshot with every record appended before the call. Only one runs at a time. */
     Capture capture() throws IOException;
 
-    /** Called once the last capture is published, and before any copy is told. It does not block. */
-    default void onPublished() {}
+    /** Called before a head that names the last capture is sent, so before any copy can have it. It does not block. */
+    default void onPublishing() {}
 
     /** Waits for requests being applied, and refuses all later ones, reads too. */
     void stop();

@@ -115,7 +115,7 @@ public final class Tenure {
     /** Runs the whole tenure. It returns after a release, and throws {@link CancellationException} when deposed. */
     void run(Primary primary) {
         busy = primary::isBusy;
-        tellPrimaryOfCheckpoint = primary::onPublished;
+        tellPrimaryOfCheckpoint = primary::onPublishing;
         try {
             publishChanges(primary);
             primary.start();
@@ -251,6 +251,7 @@ public final class Tenure {
     Head.@Nullable Entry proposeEntry() {
         Checkpoints.Staged newest = checkpoints.newest();
         if (newest == null) return null;
+        if (checkpoints.hasUnpublished()) tellPrimaryOfCheckpoint.run();
         boolean released = forfeited || (finalCapture && !newest.equals(checkpoints.published()));
         return new Head.Entry(
                 shard,
@@ -269,7 +270,6 @@ public final class Tenure {
         if (checkpoints.stagedBytes() > node.packBytes()) departure.onLargeCheckpoint(node.now());
         checkpoints.onPublished(writer.id());
         publishTimes.onPublished(node.now());
-        tellPrimaryOfCheckpoint.run();
         unpublished.onCapturePublished();
         visibility.onPublished(entry.checkpoint().id());
     }

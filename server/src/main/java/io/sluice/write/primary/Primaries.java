@@ -45,6 +45,7 @@ public final class Primaries implements AutoCloseable {
     private final MemoryBudget budget;
     private final WriteCapacity capacity;
     private final HelperPool helpers;
+    private final Predecessors predecessors;
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
     private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
@@ -66,6 +67,7 @@ public final class Primaries implements AutoCloseable {
         this.catalog = catalog;
         this.schemas = schemas;
         this.cluster = cluster;
+        this.predecessors = new Predecessors(cluster, transport, scheduler);
         transport.register(Envelope.ACTION, (_, request) -> handleCall(request));
         catalog.onChange(next -> capacity.forget(uuid -> next.byUuid(uuid) == null));
         cluster.onChange(_ -> wakeParked());
@@ -88,11 +90,14 @@ public final class Primaries implements AutoCloseable {
             throws IOException {
         Mappings mappings = new Mappings(catalog, schemas, shard.indexUuid());
         PrimaryShard.Host host = new PrimaryShard.Host(
-                mappings, memory, budget, helpers, scheduler, primary -> startedOrStopped(shard, primary, mappings));
-        return PrimaryShard.open(term, storage, base, link, host);
+                mappings, memory, budget, helpers, scheduler, primary -> startedOrStopped(shard, term, primary, mappings));
+        PrimaryShard primary = PrimaryShard.open(term, storage, base, link, host);
+        predecessors.onOpened(shard, term, primary.writeTimes());
+        return primary;
     }
 
-    private void startedOrStopped(ShardId shard, PrimaryShard primary, Mappings mappings) {
+    private void startedOrStopped(ShardId shard, long term, PrimaryShard primary, Mappings mappings) {
+        if (!primary.isActive()) predecessors.onStopped(shard, term);
         active.compute(shard, (_, queue) -> {
             if (primary.isActive())
                 return new ShardQueue(primary, mappings, scheduler, capacity.pools(shard.indexUuid()));

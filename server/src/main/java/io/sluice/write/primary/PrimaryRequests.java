@@ -47,8 +47,11 @@ record PrimaryRequests(
             if (published == null || !primary.isActive())
                 return CompletableFuture.completedFuture(new ShardReply.NotHere());
             long lastSeqNo = primary.writeTimes().lastPublishedAt(begunMillis);
-            // A replica may have opened that checkpoint before this node.
-            if (published.maxSeqNo() < lastSeqNo) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+            long needed = find.matches() instanceof Matches.Numbered page
+                    ? Math.min(lastSeqNo, page.ascending().getLast())
+                    : lastSeqNo;
+            // A replica may have opened that checkpoint before this node, even before this node knows that it is published.
+            if (published.maxSeqNo() < needed) return CompletableFuture.completedFuture(new ShardReply.NotHere());
             ShardReply found = switch (find.matches()) {
                 case Matches.OfQuery query -> Reads.choose(query, published, mapping.schema(), memory);
                 case Matches.Numbered page -> new ShardReply.Done(Reads.find(page, published), published.maxSeqNo());

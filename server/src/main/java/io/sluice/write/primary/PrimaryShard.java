@@ -307,7 +307,7 @@ final class PrimaryShard implements Primary {
     public void start() {
         synchronized (this) {
             if (state != State.PROMOTED) return;
-            writeTimes.onTakenOver(maxSeqNo);
+            writeTimes.onTakenOver(maxSeqNo, now());
             state = State.ACTIVE;
         }
         host.listener().accept(this);
@@ -350,8 +350,8 @@ final class PrimaryShard implements Primary {
     }
 
     @Override
-    public void onPublished() {
-        writeTimes.onPublished(now());
+    public void onPublishing() {
+        writeTimes.onPublishing(now());
     }
 
     private void unlockIfHeld() {

@@ -1,30 +1,88 @@
 package io.sluice.write.primary;
 
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** When a primary wrote and published its latest checkpoints, so that a request which was held up can tell what came after it. Thread-safe. */
+/** When a shard's latest checkpoints were written and published, so that a request which was held up can tell what came after it. Thread-safe. */
 final class WriteTimes {
     /** Longer than any request is held. */
     private static final long KEPT_MILLIS = 120_000;
 
+    /** Its writes were made no later, and it was published no earlier, than these times. */
     private record Checkpoint(long lastSeqNo, long lastWriteMillis, long publishedMillis) {}
 
-    /** The first stands for all that is older or was inherited, which may have been published at any time. */
+    /** A checkpoint as it is told to another node, whose clock has nothing in common with this one's. */
+    record Ages(long lastSeqNo, long lastWriteMillis, long publishedMillis) {
+        static Ages readFrom(Decoder in) {
+            return new Ages(in.fixedLong(), in.fixedLong(), in.fixedLong());
+        }
+
+        void writeTo(Encoder out) {
+            out.fixedLong(lastSeqNo).fixedLong(lastWriteMillis).fixedLong(publishedMillis);
+        }
+    }
+
+    /** The first stands for all that is older, which may have been published at any time. */
     private final Deque<Checkpoint> published = new ArrayDeque<>();
+
+    /** Those of earlier primaries, until it is known how much of them this one has. */
+    private List<Checkpoint> inherited = List.of();
+
+    /** The last sequence number that it inherited. */
+    private @Nullable Long takenOverAt;
 
     private long lastWriteMillis;
     private Checkpoint captured;
 
-    /** All that is known of an earlier primary's writes is that they are over by now. */
+    /** Until it is told more, all that it knows of an earlier primary's writes is that they are over by now. */
     WriteTimes(long nowMillis) {
         lastWriteMillis = nowMillis;
         captured = new Checkpoint(-1, nowMillis, nowMillis);
     }
 
-    synchronized void onTakenOver(long lastSeqNo) {
-        published.clear();
-        published.add(new Checkpoint(lastSeqNo, lastWriteMillis, Long.MIN_VALUE));
+    /** It has replayed the log, and has made no write of its own. */
+    synchronized void onTakenOver(long lastSeqNo, long nowMillis) {
+        if (published.isEmpty()) published.add(new Checkpoint(lastSeqNo, lastWriteMillis, nowMillis));
+        takenOverAt = lastSeqNo;
+        prependInherited();
+    }
+
+    /** The predecessor gave those ages at some instant between the two times, so each date errs on its safe side. */
+    synchronized void inherit(List<Ages> checkpoints, long askedMillis, long answeredMillis) {
+        inherited = checkpoints.stream()
+                .map(ages -> new Checkpoint(
+                        ages.lastSeqNo(),
+                        answeredMillis - ages.lastWriteMillis() + errorOf(ages.lastWriteMillis()),
+                        askedMillis - ages.publishedMillis() - errorOf(ages.publishedMillis())))
+                .toList();
+        prependInherited();
+    }
+
+    /** For rounding, and for clocks whose rates differ by a thousandth. */
+    private static long errorOf(long ageMillis) {
+        return 1 + ageMillis / 1_000;
+    }
+
+    /** A deposed primary may have tried to publish writes that were never saved, and whose numbers are now given again. */
+    private void prependInherited() {
+        if (takenOverAt == null) return;
+        for (Checkpoint old : inherited.reversed())
+            published.addFirst(
+                    new Checkpoint(Math.min(old.lastSeqNo(), takenOverAt), old.lastWriteMillis(), old.publishedMillis()));
+        inherited = List.of();
+    }
+
+    synchronized List<Ages> ages(long nowMillis) {
+        return published.stream()
+                .map(checkpoint -> new Ages(
+                        checkpoint.lastSeqNo(),
+                        nowMillis - checkpoint.lastWriteMillis(),
+                        nowMillis - checkpoint.publishedMillis()))
+                .toList();
     }
 
     synchronized void onWrite(long nowMillis) {
@@ -35,11 +93,13 @@ final class WriteTimes {
         captured = new Checkpoint(lastSeqNo, lastWriteMillis, Long.MAX_VALUE);
     }
 
-    synchronized void onPublished(long nowMillis) {
-        if (published.isEmpty() || captured.lastSeqNo() <= published.getLast().lastSeqNo()) return;
+    /** A copy may serve the last capture from now on, long before this primary hears that it is published. */
+    synchronized void onPublishing(long nowMillis) {
+        if (!published.isEmpty() && captured.lastSeqNo() <= published.getLast().lastSeqNo()) return;
         published.add(new Checkpoint(captured.lastSeqNo(), captured.lastWriteMillis(), nowMillis));
         Checkpoint oldest = published.removeFirst();
-        while (nowMillis - published.getFirst().publishedMillis() > KEPT_MILLIS) oldest = published.removeFirst();
+        while (!published.isEmpty() && nowMillis - published.getFirst().publishedMillis() > KEPT_MILLIS)
+            oldest = published.removeFirst();
         published.addFirst(oldest);
     }
 
@@ -57,7 +117,7 @@ final class WriteTimes {
         return published.stream()
                 .filter(checkpoint -> checkpoint.lastSeqNo() >= seqNo)
                 .mapToLong(Checkpoint::lastWriteMillis)
-                .findFirst()
+                .min()
                 .orElse(lastWriteMillis);
     }
 }

@@ -91,7 +91,7 @@ final class ShardRig implements AutoCloseable {
 
     Snapshot publish() throws IOException {
         Primary.Capture capture = primary.capture();
-        primary.onPublished();
+        primary.onPublishing();
         storage.serve(new CheckpointId(term, ++checkpoints), capture.snapshot());
         if (published != null) published.release().run();
         published = capture;

@@ -80,6 +80,7 @@ class WriteRouterTest {
     private final IndexResources resources = new IndexResources();
     private final List<FakeView> views = new ArrayList<>();
     private final Map<String, Transport.Handler> handlers = new HashMap<>();
+    private final Map<String, Transport.Handler> successorsHandlers = new HashMap<>();
     private final Map<String, Primaries> nodes = new HashMap<>();
     private final AtomicInteger repliesToLose = new AtomicInteger();
     private final AtomicInteger calls = new AtomicInteger();
@@ -100,6 +101,8 @@ class WriteRouterTest {
 
         @Override
         public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
+            if (!action.equals(Envelope.ACTION))
+                return Objects.requireNonNull(successorsHandlers.get(node)).handle(name, request);
             calls.incrementAndGet();
             return Objects.requireNonNull(handlers.get(node))
                     .handle(name, request)
@@ -111,7 +114,7 @@ class WriteRouterTest {
 
         @Override
         public void register(Action action, Handler handler) {
-            handlers.put(name, handler);
+            (action.equals(Envelope.ACTION) ? handlers : successorsHandlers).put(name, handler);
         }
     }
 
@@ -432,7 +435,7 @@ class WriteRouterTest {
         publish();
         send(index("x", "{}")).join();
         Primary.Capture capture = primary.capture();
-        primary.onPublished();
+        primary.onPublishing();
         Thread.sleep(200);
         var reply = findAll(Age.NONE);
         Thread.sleep(200);
@@ -450,7 +453,7 @@ class WriteRouterTest {
 
     private void publish() throws IOException {
         Primary.Capture capture = primary.capture();
-        primary.onPublished();
+        primary.onPublishing();
         serve(capture);
     }
 
@@ -616,6 +619,27 @@ class WriteRouterTest {
                 .isInstanceOfSatisfying(
                         SluiceException.class, e -> assertThat(e.status()).isEqualTo(503));
         assertThat(chosen(findAll(Age.NONE))).containsExactly(0L);
+    }
+
+    @Test
+    void aQueryThatMeetsAMoveChoosesWhatTheOldPrimaryHadPublishedWhenItBegan() throws Exception {
+        send(index("old", "{}")).join();
+        Thread.sleep(200);
+        // The successor's copy never serves this one.
+        Primary.Capture capture = primary.capture();
+        primary.onPublishing();
+        capture.release().run();
+        long begun = Clock.SYSTEM.millis();
+        Thread.sleep(200);
+        send(index("new", "{}")).join();
+        publish();
+        primary.close();
+        assign("b");
+        promote("b");
+        publish();
+
+        long age = Clock.SYSTEM.millis() - begun;
+        assertThat(chosen(findAll(new Age(age, age)))).containsExactly(0L);
     }
 
     @Test
