@@ -17,6 +17,6 @@ An exact cut is affordable because a write takes longer to publish than a reply 
 
 **What remains.** A wait in the socket of under 20 ms cannot be told from a tick of the kernel's clock, and only Linux reports one. Time before the node, as in a proxy, is unknown.
 
-**Cost.** A 503, which deletes nothing, if the request meets a move or failover and matches a write that the successor had not served when it began. A planned move used to pass.
+**Cost.** A 503, which deletes nothing, if the request meets a move or failover and matches a write that the successor had not served when it began. A planned move [passes again](delete-by-query-failed-in-a-move.md).
 
 **Test.** `WriteRouterTest`: `aQueryThatIsHeldUpDoesNotChooseWhatWasWrittenMeanwhile`, which no longer waits 2.5 s before its write, `aPrimaryThatIsYoungerThanAQueryChoosesNothingThatItHasInherited`, whose query is now milliseconds old, `aNewPrimaryChoosesWhatItsCopyServedBeforeTheQueryBegan` and `aQueryWaitsForThePrimarysCopyToOpenWhatIsPublished`. `PausedRouterIT`.

@@ -76,8 +76,8 @@ final class Predecessors {
         long askedMillis = scheduler.millis();
         var _ = transport
                 .call(node, ACTION, request.number(term - 1).toBytes(), USEFUL_FOR)
-                .thenAccept(reply ->
-                        times.inherit(new Decoder(reply).list(WriteTimes.Ages::readFrom), askedMillis, scheduler.millis()));
+                .thenAccept(reply -> times.inherit(
+                        new Decoder(reply).list(WriteTimes.Ages::readFrom), askedMillis, scheduler.millis()));
     }
 
     void onStopped(ShardId shard, long term) {

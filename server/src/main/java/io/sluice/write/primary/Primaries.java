@@ -90,7 +90,12 @@ public final class Primaries implements AutoCloseable {
             throws IOException {
         Mappings mappings = new Mappings(catalog, schemas, shard.indexUuid());
         PrimaryShard.Host host = new PrimaryShard.Host(
-                mappings, memory, budget, helpers, scheduler, primary -> startedOrStopped(shard, term, primary, mappings));
+                mappings,
+                memory,
+                budget,
+                helpers,
+                scheduler,
+                primary -> startedOrStopped(shard, term, primary, mappings));
         PrimaryShard primary = PrimaryShard.open(term, storage, base, link, host);
         predecessors.onOpened(shard, term, primary.writeTimes());
         return primary;

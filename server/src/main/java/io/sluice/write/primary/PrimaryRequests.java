@@ -50,7 +50,8 @@ record PrimaryRequests(
             long needed = find.matches() instanceof Matches.Numbered page
                     ? Math.min(lastSeqNo, page.ascending().getLast())
                     : lastSeqNo;
-            // A replica may have opened that checkpoint before this node, even before this node knows that it is published.
+            // A replica may have opened that checkpoint before this node, even before this node knows that it is
+            // published.
             if (published.maxSeqNo() < needed) return CompletableFuture.completedFuture(new ShardReply.NotHere());
             ShardReply found = switch (find.matches()) {
                 case Matches.OfQuery query -> Reads.choose(query, published, mapping.schema(), memory);

@@ -71,8 +71,8 @@ final class WriteTimes {
     private void prependInherited() {
         if (takenOverAt == null) return;
         for (Checkpoint old : inherited.reversed())
-            published.addFirst(
-                    new Checkpoint(Math.min(old.lastSeqNo(), takenOverAt), old.lastWriteMillis(), old.publishedMillis()));
+            published.addFirst(new Checkpoint(
+                    Math.min(old.lastSeqNo(), takenOverAt), old.lastWriteMillis(), old.publishedMillis()));
         inherited = List.of();
     }
 
