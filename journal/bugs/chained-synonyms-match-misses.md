@@ -6,10 +6,10 @@
 
 **Cause.** The second filter spoils the first one's graph at indexing, and puts `stand` two positions after `tv`. The query mended the graph, and made a phrase of each path.
 
-**Fix.** If none of a stretch's paths is a phrase in [the text as indexed](indexed-synonyms-phrase.md), their words need not be adjacent. That text is also searched with `or`, which we had wrongly thought could not miss it.
+**Fix.** If a path, once [indexed](indexed-synonyms-phrase.md), has none of its stretch's phrases, the query also asks for all the tokens that indexing makes of it, each in its place.
 
-Adding Lucene's reading of the spoiled graph, as phrases do, would have brought back its false hits.
+The first fix let the path's words match apart, which [gave wrong hits](own-words-wrong-hits.md). So does Lucene's reading of the spoiled graph: `tv stand` finds `stand for tv`.
 
-**Cost.** On such a field those synonyms match with their words apart.
+**Cost.** On such a field each path of several words is analyzed once more, and may add a phrase. A path with a stop word inside gets none.
 
-**Test.** `SynonymsAfterFiltersTest.aSynonymThatIndexingTearsApartNeedNotMatchAsAPhrase`, which fails without the fix.
+**Test.** `SynonymsAfterFiltersTest.aSynonymThatIndexingTearsApartIsFoundButNotItsWordsInAnotherOrder`. Its text is not found without the fix.

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -106,34 +105,22 @@ final class FieldQueryBuilder extends QueryBuilder {
                     field instanceof MappedText words ? IndexedText.ifUnlike(analyzer, words, text, meter) : null;
             WordGraph graph = Trait.CUTS_BRANCHES.isOf(analyzer) && !Trait.SHIFTS_NODES.isOf(analyzer)
                     ? WordGraph.ifCut(
-                            analyzer,
-                            name,
-                            text,
-                            matcher.scope(),
-                            word -> indexed != null && indexed.synonyms().contains(word))
+                            analyzer, name, text, matcher.scope(), word -> indexed != null && indexed.addsSynonym(word))
                     : null;
-            IndexedText own = indexed == null
-                            || matcher.analyzer() != null
-                            || indexed.row().isGap()
-                    ? null
-                    : indexed;
-            return quoted
-                    ? phrase(text, graph, own == null ? null : own.row(), slop)
-                    : words(text, graph, own, operator);
+            return quoted ? phrase(text, graph, indexed, slop) : words(text, graph, indexed, operator);
         });
     }
 
-    private @Nullable Query phrase(String text, @Nullable WordGraph graph, @Nullable Wording own, int slop) {
+    private @Nullable Query phrase(String text, @Nullable WordGraph graph, @Nullable IndexedText indexed, int slop) {
         Set<@Nullable Query> phrases = new LinkedHashSet<>();
         if (graph != null) phrases.add(phraseOf(graph, slop));
         // Documents that were indexed through such filters have the positions of the spoiled graph.
         if (graph == null || (field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer())))
             phrases.add(super.createFieldQuery(analyzer, BooleanClause.Occur.MUST, field.name(), text, true, slop));
-        if (own != null) {
-            Query indexed = queryOf(own, true, slop);
-            if (!phrases.contains(indexed)) phrases.add(Queries.boost(indexed, asOneWord(own)));
-            // With slop, Lucene takes two repeated terms for the same if a document has them at one position.
-            if (slop > 0 && own.repeatsAWord()) phrases.add(Queries.boost(queryOf(own, true, 0), asOneWord(own)));
+        PhraseQuery own = indexed == null || indexed.isFoundByPhrase(slop) ? null : asIndexed(indexed);
+        if (own != null && phrases.stream().anyMatch(Objects::nonNull) && !phrases.contains(own)) {
+            matcher.scope().countClause();
+            phrases.add(Queries.boost(own, asOneWord(own)));
         }
         List<Query> any = phrases.stream().filter(Objects::nonNull).toList();
         return any.isEmpty() ? null : Queries.best(any, 0);
@@ -143,18 +130,41 @@ final class FieldQueryBuilder extends QueryBuilder {
             String text, @Nullable WordGraph graph, @Nullable IndexedText indexed, BooleanClause.Occur operator) {
         Query usual = graph == null
                 ? super.createFieldQuery(analyzer, operator, field.name(), text, false, 0)
-                : wordsOf(graph, indexed, operator);
-        if (usual == null || indexed == null || group.size() > 1) return usual;
-        Wording own = indexed.row();
-        var all = new BooleanQuery.Builder();
-        for (String word : own.distinctForms())
-            all.add(new TermQuery(new Term(field.name(), word)), BooleanClause.Occur.MUST);
-        return new OrOwnWords(usual, all.build(), asOneWord(own));
+                : new GraphWords(operator, word -> queryOf(word, false, 0), this::waysOf).build(graph);
+        if (usual == null || indexed == null || (graph == null && indexed.isFoundByWords())) return usual;
+        PhraseQuery own = asIndexed(indexed);
+        return own == null ? usual : new OrOwnWords(usual, own, asOneWord(own));
+    }
+
+    /** Indexing through a spoiled graph can tear a wording and all its synonyms apart. It is then also searched as it is indexed. */
+    private List<Query> waysOf(List<Wording> ways) {
+        sawGraph = true;
+        boolean phrases = getAutoGenerateMultiTermSynonymsPhraseQuery();
+        List<Query> any = new ArrayList<>();
+        for (Wording way : ways) any.add(queryOf(way, phrases, 0));
+        if (phrases && field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer())) {
+            for (Wording way : ways) {
+                // What stood in a gap is not known, and the words would close up without it.
+                if (way.words() < 2 || way.words() < way.end() - way.start()) continue;
+                IndexedText indexed = IndexedText.of(way, words, matcher.scope().meter());
+                PhraseQuery torn = ways.stream().anyMatch(indexed::has) ? null : asIndexed(indexed);
+                if (torn != null) any.add(Queries.boost(torn, asOneWord(torn)));
+            }
+        }
+        return any;
+    }
+
+    private @Nullable PhraseQuery asIndexed(IndexedText indexed) {
+        PhraseQuery phrase = group.size() == 1 && hasPositions(field) ? indexed.exactly() : null;
+        int terms = phrase == null ? 0 : phrase.getTerms().length;
+        for (int number = 1; number <= terms; number++)
+            matcher.scope().phrases().onToken(number, 1, 1);
+        return phrase;
     }
 
     /** The boost with which a text as indexed adds hits, and leaves the scores of the others. */
-    private static float asOneWord(Wording own) {
-        return 1f / own.words();
+    private static float asOneWord(PhraseQuery own) {
+        return 1f / own.getTerms().length;
     }
 
     private @Nullable Query phraseOf(WordGraph graph, int slop) {
@@ -180,17 +190,6 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     private GraphPhrase graphPhrase(String name, int slop) {
         return new GraphPhrase(matcher.scope(), name, slop, phraseExpansions);
-    }
-
-    private @Nullable Query wordsOf(WordGraph graph, @Nullable IndexedText indexed, BooleanClause.Occur operator) {
-        Meter meter = matcher.scope().meter();
-        Predicate<List<Wording>> asPhrases = ways -> {
-            sawGraph = true;
-            // Indexing may have torn all of them apart.
-            return getAutoGenerateMultiTermSynonymsPhraseQuery()
-                    && (indexed == null || ways.stream().anyMatch(way -> indexed.has(way, meter)));
-        };
-        return new GraphWords(operator, asPhrases, (way, quoted) -> queryOf(way, quoted, 0)).build(graph);
     }
 
     private Query queryOf(Wording words, boolean quoted, int slop) {

@@ -2,8 +2,7 @@ package io.sluice.query;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -13,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@code match} of a {@link WordGraph}: a clause for each stretch, as Lucene makes of a whole graph.
  *
- * @param asPhrases whether the wordings of a stretch must match as phrases
- * @param queryOf is given a wording, and whether it is a phrase
+ * @param rowOf makes the query of a stretch that is one word with its forms
+ * @param waysOf makes those of a stretch's wordings, of which any will do
  */
-record GraphWords(Occur operator, Predicate<List<Wording>> asPhrases, BiFunction<Wording, Boolean, Query> queryOf) {
+record GraphWords(Occur operator, Function<Wording, Query> rowOf, Function<List<Wording>, List<Query>> waysOf) {
     /** Of the combinations of the forms of a synonym's words, which n-grams multiply. */
     private static final int MOST_SPELLED_OUT = 16;
 
@@ -47,14 +46,12 @@ record GraphWords(Occur operator, Predicate<List<Wording>> asPhrases, BiFunction
     /** Only a form that is spelled out can be fuzzy, and scores by its own rarity. */
     private Query anyOf(List<Wording> ways) {
         Wording word = GraphPhrase.asRow(List.of(ways));
-        if (word != null) return queryOf.apply(word, false);
-        boolean phrases = asPhrases.test(ways);
-        List<Query> any = ways.stream()
+        if (word != null) return rowOf.apply(word);
+        List<Query> any = waysOf.apply(ways.stream()
                 .flatMap(way -> way.words() > 1 && way.combinations() > MOST_SPELLED_OUT
                         ? Stream.of(way)
                         : way.spelledOut().stream())
-                .map(way -> queryOf.apply(way, phrases))
-                .toList();
+                .toList());
         return any.size() == 1 ? any.getFirst() : Queries.any(any);
     }
 }

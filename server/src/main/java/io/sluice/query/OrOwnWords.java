@@ -4,11 +4,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +43,12 @@ final class OrOwnWords extends Query {
                 || words.getMinimumNumberShouldMatch() > 1
                 || words.clauses().stream().anyMatch(BooleanClause::isRequired)) return false;
         Collection<Query> enough = words.getClauses(BooleanClause.Occur.SHOULD);
-        if (!(own instanceof BooleanQuery owned)) return enough.contains(own);
-        Collection<Query> required = owned.getClauses(BooleanClause.Occur.MUST);
-        return required.isEmpty()
-                ? enough.containsAll(owned.getClauses(BooleanClause.Occur.SHOULD))
-                : required.stream().anyMatch(enough::contains);
+        return switch (own) {
+            case PhraseQuery phrase ->
+                Stream.of(phrase.getTerms()).map(TermQuery::new).anyMatch(enough::contains);
+            case BooleanQuery owned -> owned.clauses().stream().allMatch(clause -> enough.contains(clause.query()));
+            default -> enough.contains(own);
+        };
     }
 
     @Override

@@ -114,9 +114,10 @@ final class PhrasePrefixQuery extends Query {
     Query unexpanded() {
         Term[][] words = phrase.getTermArrays();
         int[] positions = phrase.getPositions();
-        if (words.length == 1)
-            return Queries.any(
-                    Arrays.stream(words[0]).<Query>map(PrefixQuery::new).toList());
+        if (positions[0] == positions[words.length - 1])
+            return Queries.any(Arrays.stream(words[words.length - 1])
+                    .<Query>map(PrefixQuery::new)
+                    .toList());
         // A sloppy phrase may close the gaps of its stop words, and have its words in another order.
         boolean exact = phrase.getSlop() == 0;
         int gaps = positions[words.length - 1] - positions[0] - (words.length - 1);
@@ -125,6 +126,8 @@ final class PhrasePrefixQuery extends Query {
         for (int i = 0; i < words.length; i++) {
             if (exact && i > 0 && positions[i] - positions[i - 1] > 1) near.addGap(positions[i] - positions[i - 1] - 1);
             boolean last = i == words.length - 1;
+            // Spans cannot overlap, and a text as indexed has several terms at one position.
+            if (!last && positions[i + 1] == positions[i]) continue;
             near.addClause(new SpanOrQuery(Arrays.stream(words[i])
                     .map(term ->
                             last ? new SpanMultiTermQueryWrapper<>(new PrefixQuery(term)) : new SpanTermQuery(term))

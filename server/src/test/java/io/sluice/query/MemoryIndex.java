@@ -69,8 +69,12 @@ final class MemoryIndex {
 
     /** Scores by id, best first. */
     Map<String, Float> search(JsonNode query) throws IOException {
+        return search(compile(query));
+    }
+
+    Map<String, Float> search(Query query) throws IOException {
         Map<String, Float> scores = new LinkedHashMap<>();
-        for (ScoreDoc hit : searcher.search(compile(query), 1000).scoreDocs) {
+        for (ScoreDoc hit : searcher.search(query, 1000).scoreDocs) {
             scores.put(searcher.storedFields().document(hit.doc).get("_id"), hit.score);
         }
         return scores;

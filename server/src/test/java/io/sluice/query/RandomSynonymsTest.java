@@ -4,15 +4,26 @@ import static io.sluice.compare.Dice.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedText;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.QueryBuilder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,10 +80,8 @@ class RandomSynonymsTest {
             stop                    ; stop same
             split                   ; split same stop
             split                   ; same split
-            stop                    ; plain stop
+            lowercase               ; plain
             lowercase               ; same flatten_graph
-            unique                  ; same unique
-            shingle                 ; same shingle
             same                    ; same
             same stop               ; same stop
             stop same               ; stop same
@@ -108,6 +117,98 @@ class RandomSynonymsTest {
                         .containsKey("d0");
             }
         }
+    }
+
+    /**
+     * A hit is right if Lucene's own query finds it, or if it has all the text's tokens in their places. The latter does not count if
+     * the search analyzer replaces a word, or makes other terms of it.
+     */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            same                     ; same
+            same flatten_graph       ; same
+            same flatten_graph       ; lowercase
+            same edges               ; lowercase
+            plain                    ; plain
+            broader                  ; lowercase
+            broader same             ; same
+            lowercase                ; replaced
+            same flatten_graph       ; replaced
+            split                    ; split
+            parts                    ; parts
+            parts flatten_graph      ; lowercase
+            split flatten_graph grams ; lowercase
+            """)
+    void aTextFindsNoOtherText(String indexing, String searching) throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var draw = new Draw(seed);
+            String text = text(draw.parts(1 + draw.random.nextInt(2))) + (seed % 2 == 0 ? " lamp-post" : "");
+            List<String> titles = Stream.concat(
+                            Stream.of(text, text.replace("lamp-post", "post-lamp"), text.replace("new", "york")),
+                            Stream.generate(() -> draw.garbled(text)).limit(20))
+                    .toList();
+            Schema schema = draw.schema(indexing, searching);
+            MemoryIndex index = draw.index(indexing, searching, titles.stream());
+            var field = (MappedText) Objects.requireNonNull(schema.field("title"));
+            var lucene = new QueryBuilder(field.searchAnalyzer(false));
+            lucene.setAutoGenerateMultiTermSynonymsPhraseQuery(true);
+            List<String> own = terms(field.analyzer(), text);
+            boolean wanted = searching.equals("same") || own.containsAll(terms(field.searchAnalyzer(false), text));
+            Map.of(
+                            "{'match': {'title': '%s'}}", lucene.createBooleanQuery("title", text),
+                            "{'match': {'title': {'query': '%s', 'operator': 'and'}}}",
+                                    lucene.createBooleanQuery("title", text, Occur.MUST),
+                            "{'match_phrase': {'title': '%s'}}", lucene.createPhraseQuery("title", text))
+                    .forEach((query, reading) -> {
+                        Set<String> right = new HashSet<>(hits(index, reading));
+                        for (int n = 0; n < titles.size(); n++) {
+                            if (wanted && hasInOrder(field.analyzer(), titles.get(n), text)) right.add("d" + n);
+                        }
+                        assertThat(hits(index, index.compile(json(query.formatted(text)))))
+                                .as("%s with %s among %s", query.formatted(text), draw.rules, titles)
+                                .isSubsetOf(right);
+                    });
+        }
+    }
+
+    private static Set<String> hits(MemoryIndex index, Query query) {
+        try {
+            return index.search(query).keySet();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private record Token(String term, int position) {}
+
+    private static boolean hasInOrder(Analyzer analyzer, String title, String text) {
+        Set<Token> held = new HashSet<>(tokens(analyzer, title));
+        List<Token> wanted = tokens(analyzer, text);
+        return held.stream()
+                .mapToInt(first -> first.position() - wanted.getFirst().position())
+                .anyMatch(shift -> wanted.stream()
+                        .allMatch(token -> held.contains(new Token(token.term(), token.position() + shift))));
+    }
+
+    private static List<String> terms(Analyzer analyzer, String text) {
+        return tokens(analyzer, text).stream().map(Token::term).toList();
+    }
+
+    private static List<Token> tokens(Analyzer analyzer, String text) {
+        List<Token> tokens = new ArrayList<>();
+        try (TokenStream stream = analyzer.tokenStream("title", text)) {
+            var term = stream.addAttribute(CharTermAttribute.class);
+            var increment = stream.addAttribute(PositionIncrementAttribute.class);
+            stream.reset();
+            for (int position = 0; stream.incrementToken(); ) {
+                position += increment.getPositionIncrement();
+                tokens.add(new Token(term.toString(), position));
+            }
+            stream.end();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return tokens;
     }
 
     /** @param forms its own words and their synonyms */
@@ -180,13 +281,23 @@ class RandomSynonymsTest {
         }
 
         MemoryIndex index(String indexing, String searching, Stream<String> titles) {
+            return new MemoryIndex(
+                    schema(indexing, searching),
+                    titles.map(title -> json("{'title': '" + title + "'}")).toList());
+        }
+
+        Schema schema(String indexing, String searching) {
             String synonyms = quoted(rules.stream().map(rule -> String.join(", ", rule)));
-            Schema schema = Schema.of(
+            return Schema.of(
                     json("""
                     {'analysis': {'filter': {
                        'same': {'type': 'synonym_graph', 'lenient': true, 'synonyms': %s},
                        'other': {'type': 'synonym_graph', 'synonyms': ['new, fresh', 'wide, very broad', 'tee, top']},
                        'plain': {'type': 'synonym', 'synonyms': %<s},
+                       'broader': {'type': 'synonym', 'synonyms': ['new => new, place', 'york => york, place']},
+                       'replaced': {'type': 'synonym', 'synonyms': ['new => old', 'flat => wide', 'tee => top']},
+                       'parts': {'type': 'word_delimiter_graph', 'preserve_original': true},
+                       'grams': {'type': 'ngram', 'min_gram': 2, 'max_gram': 3},
                        'stop': {'type': 'stop', 'stopwords': ['a', 'y', 'f', 't']},
                        'long': {'type': 'length', 'min': 2},
                        'edges': {'type': 'edge_ngram', 'min_gram': 2, 'max_gram': 4},
@@ -197,9 +308,6 @@ class RandomSynonymsTest {
                                     quoted(Stream.of(indexing.split(" ", -1))),
                                     quoted(Stream.of(searching.split(" ", -1))))),
                     json("{'properties': {'title': {'type': 'text'}}}"));
-            return new MemoryIndex(
-                    schema,
-                    titles.map(title -> json("{'title': '" + title + "'}")).toList());
         }
 
         private static String quoted(Stream<String> texts) {

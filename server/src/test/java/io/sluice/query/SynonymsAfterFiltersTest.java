@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.mapping.Schema;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,9 +109,28 @@ class SynonymsAfterFiltersTest {
     }
 
     @Test
-    void aSynonymThatIndexingTearsApartNeedNotMatchAsAPhrase() throws IOException {
+    void aSynonymThatIndexingTearsApartIsFoundButNotItsWordsInAnotherOrder() throws IOException {
         assertThat(found(index("units screens", "units screens"), "{'match': {'title': 'tv stand in oak'}}"))
-                .contains("tv stand", "media unit");
+                .contains("tv stand", "media unit")
+                .doesNotContain("stand for tv", "stand tv");
+    }
+
+    @Test
+    void aTextThatIsFoundAnywayGetsNoMoreClauses() throws IOException {
+        String match = "{'match': {'title': {'query': 'red tshirt t-shirt', 'operator': 'and'}}}";
+        assertThat(found(
+                        index("whole flatten_graph", "lowercase"),
+                        "{'bool': {'should': %s}}"
+                                .formatted(IntStream.range(0, 340)
+                                        .mapToObj(n -> match.replace("tshirt", n == 0 ? "sale" : "x" + n))
+                                        .toList())))
+                .containsExactly("red t-shirt sale");
+    }
+
+    @Test
+    void oneQuotedTermNeedsNoPositionsThoughIndexingSplitsIt() throws IOException {
+        assertThat(found(index("whole flatten_graph", "lowercase"), "{'match_phrase': {'tag': 't-shirt'}}"))
+                .containsExactly("red t-shirt sale");
     }
 
     @Test
@@ -136,6 +156,7 @@ class SynonymsAfterFiltersTest {
         Schema schema = Schema.of(
                 json("""
                 {'corrected': true, 'analysis': {'filter': {'split': {'type': 'word_delimiter_graph', 'catenate_words': true},
+                   'whole': {'type': 'word_delimiter_graph', 'preserve_original': true},
                    'fold': {'type': 'asciifolding', 'preserve_original': true},
                    'pairs': {'type': 'shingle', 'output_unigrams': false},
                    'more': {'type': 'synonym_graph', 'synonyms': ['sideboard, tv cabinet']},
@@ -147,7 +168,8 @@ class SynonymsAfterFiltersTest {
                      'la la la la la la la la la la la la la la la la la la la la la la la la => song']}},
                  'analyzer': {'default': {'tokenizer': 'whitespace', 'filter': %s},
                    'default_search': {'tokenizer': 'whitespace', 'filter': %s}}}}""".formatted(steps(indexing), steps(searching))),
-                json("{'properties': {'title': {'type': 'text'}}}"));
+                json(
+                        "{'properties': {'title': {'type': 'text', 'copy_to': 'tag'}, 'tag': {'type': 'text', 'index_options': 'docs'}}}"));
         return new MemoryIndex(
                 schema,
                 TITLES.stream().map(title -> json("{'title': '" + title + "'}")).toList());
