@@ -37,6 +37,7 @@ final class Courier implements AutoCloseable {
     private static final long MAX_CALL_BYTES = 8 << 20;
     private static final long FIRST_PAUSE_MILLIS = 10;
     private static final long MAX_PAUSE_MILLIS = 100;
+    private static final long CLOCK_NOISE_MILLIS = 1_000;
 
     private final CatalogService catalog;
     private final ClusterView cluster;
@@ -45,7 +46,10 @@ final class Courier implements AutoCloseable {
     /** By request. A call is answered as a whole, so one that mixed requests would make a write wait for a merge. */
     private final Map<Long, List<Delivery>> open = new ConcurrentHashMap<>();
 
-    /** By how much the wall clock of each node is ahead of this one's, at least, by its last reply. See {@link Postmark}. */
+    /**
+     * By how much the wall clock of each node is ahead of this one's monotonic clock, at least, by its last reply. This one's wall
+     * clock may jump, so it serves only as the first guess. See {@link Postmark}.
+     */
     private final Map<String, Long> clocksAhead = new ConcurrentHashMap<>();
 
     private final AtomicLong requests = new AtomicLong();
@@ -128,6 +132,7 @@ final class Courier implements AutoCloseable {
         private final List<Delivery.Attempt> attempts = new ArrayList<>();
         private long costBytes;
         private long timeoutMillis = 1;
+        private boolean repeated;
 
         Call(String node) {
             this.node = node;
@@ -142,13 +147,24 @@ final class Courier implements AutoCloseable {
         private List<ShardReply> read(byte[] bytes) {
             Decoder in = new Decoder(bytes);
             List<ShardReply> replies = in.list(ShardReply::readFrom);
-            if (in.remaining() > 0) clocksAhead.put(node, in.fixedLong() - scheduler.wallMillis());
+            if (in.remaining() > 0) clocksAhead.put(node, in.fixedLong() - scheduler.millis());
             return replies;
         }
 
+        private long clockAhead() {
+            return clocksAhead.getOrDefault(node, scheduler.wallMillis() - scheduler.millis());
+        }
+
+        /** Such a call says nothing about its shards, so it is no attempt that could use up a request's patience. */
+        private boolean wasMisdated(List<ShardReply> replies, long assumedAhead) {
+            return replies.stream().allMatch(ShardReply.NotHere.class::isInstance)
+                    && Math.abs(clockAhead() - assumedAhead) > CLOCK_NOISE_MILLIS;
+        }
+
         void start() {
+            long assumedAhead = clockAhead();
             // Read before the time that is left, so that a pause between the two can only bring a deadline forward.
-            long postmark = scheduler.wallMillis() + clocksAhead.getOrDefault(node, 0L);
+            long postmark = scheduler.millis() + assumedAhead;
             byte[] request = new Encoder()
                     .list(
                             attempts,
@@ -160,6 +176,11 @@ final class Courier implements AutoCloseable {
             CompletableFuture<byte[]> call =
                     transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));
             var _ = call.thenApply(this::read).whenComplete((replies, failure) -> {
+                if (failure == null && !repeated && wasMisdated(replies, assumedAhead)) {
+                    repeated = true;
+                    start();
+                    return;
+                }
                 if (failure != null
                         && Failures.unwrap(failure) instanceof UnreachableException lost
                         && lost.droppedTheCall())

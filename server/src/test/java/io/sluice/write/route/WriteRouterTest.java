@@ -559,13 +559,22 @@ class WriteRouterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 60_000, -60_000})
-    void aCallThatIsHeldUpUntilItsSenderHasGivenUpIsNotApplied(long senderAheadMillis) {
-        AtomicLong earlier = new AtomicLong();
-        routeWithClock("wallMillis", () -> System.currentTimeMillis() + senderAheadMillis - earlier.get());
+    @ValueSource(longs = {0, 20_000, -20_000})
+    void aCallThatIsHeldUpUntilItsSenderHasGivenUpIsNotApplied(long senderClockStepMillis) {
+        AtomicLong step = new AtomicLong();
+        routeWithClock("wallMillis", () -> System.currentTimeMillis() + step.get());
+        Transport.Handler primaries = handlers.get("a");
+        // To the primary, the next call then looks as if it had been on its way for that long.
+        handlers.put(
+                "a",
+                (from, request) -> primaries.handle(from, request).thenApply(reply -> {
+                    int time = reply.length - Long.BYTES;
+                    return ByteBuffer.wrap(reply)
+                            .putLong(time, ByteBuffer.wrap(reply).getLong(time) - 33_000)
+                            .array();
+                }));
         assertThat(send(index("x", "{'n':1}")).join()).containsExactly("CREATED v1 s0 t1");
 
-        Transport.Handler primaries = handlers.get("a");
         List<byte[]> held = new CopyOnWriteArrayList<>();
         handlers.put("a", (_, request) -> {
             held.add(request);
@@ -573,15 +582,23 @@ class WriteRouterTest {
                     .list(List.of(new ShardReply.Refused("full")), ShardReply::writeTo)
                     .toBytes());
         });
-        earlier.set(33_000);
+        step.set(senderClockStepMillis);
         send(index("x", "{'n':2}")).join();
         assertThat(new Decoder(primaries.handle("router", held.getFirst()).join()).list(ShardReply::readFrom))
                 .containsExactly(new ShardReply.NotHere());
         assertThat(link.records).hasSize(1);
 
-        // The same lag in a clock costs one attempt.
         handlers.put("a", primaries);
         assertThat(send(index("x", "{'n':3}")).join()).containsExactly("UPDATED v2 s1 t1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5_000, 60_000, -60_000, -3_600_000})
+    void aWrongClockFailsNoImpatientRequest(long aheadMillis) {
+        routeWithClock("wallMillis", () -> System.currentTimeMillis() + aheadMillis);
+        assertThat(send(Refresh.NO, Duration.ZERO, index("x", "{}")).join())
+                .singleElement()
+                .isInstanceOf(Outcome.Written.class);
     }
 
     @Test
