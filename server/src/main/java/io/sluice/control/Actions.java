@@ -18,6 +18,9 @@ final class Actions {
     static final Action TIME_UNPROBED = control("unprobed");
 
     static final Action FETCH_STATUS = control("status");
+    /** To the controller, before each order: see {@link OrderTickets}. */
+    static final Action TICKET = control("ticket");
+
     static final Action MOVE = control("move");
     static final Action DRAIN = control("drain");
 

@@ -7,8 +7,10 @@ import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.StatusDelta;
 import io.sluice.cluster.plan.Planner;
+import io.sluice.control.OrderTickets.Ticket;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
@@ -20,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -48,16 +50,29 @@ final class AdminClient implements ClusterAdmin {
         return new SluiceException(503, NO_CONTROLLER, "the cluster has no controller at present: " + detail);
     }
 
-    static void serve(Transport transport, Function<Consumer<Planner>, CompletableFuture<Void>> office) {
+    static void serve(
+            Transport transport,
+            Supplier<Layout> layout,
+            Function<Consumer<Planner>, CompletableFuture<Void>> office) {
+        OrderTickets tickets = new OrderTickets(() -> layout.get().epoch());
+        transport.register(
+                Actions.TICKET,
+                (_, _) -> CompletableFuture.completedFuture(tickets.draw().writeTo(new Encoder()).toBytes()));
         transport.register(Actions.MOVE, (_, request) -> {
             Decoder in = new Decoder(request);
+            Ticket ticket = Ticket.readFrom(in);
             List<Move> moves = in.list(Move::readFrom);
             boolean repeated = in.flag();
-            return office.apply(planner -> planner.move(moves, repeated)).thenApply(_ -> Actions.EMPTY);
+            List<ShardId> shards = moves.stream().map(Move::shard).toList();
+            return office.apply(planner -> tickets.redeem(ticket, shards, () -> planner.move(moves, repeated)))
+                    .thenApply(_ -> Actions.EMPTY);
         });
         transport.register(Actions.DRAIN, (_, request) -> {
             Decoder in = new Decoder(request);
-            return office.apply(planner -> planner.drain(in.string(), in.flag()))
+            Ticket ticket = Ticket.readFrom(in);
+            String node = in.string();
+            boolean draining = in.flag();
+            return office.apply(planner -> tickets.redeem(ticket, List.of(node), () -> planner.drain(node, draining)))
                     .thenApply(_ -> Actions.EMPTY);
         });
     }
@@ -82,26 +97,29 @@ final class AdminClient implements ClusterAdmin {
     public CompletableFuture<Void> move(List<Move> moves) {
         return order(
                 Actions.MOVE,
-                attempt -> new Encoder()
-                        .list(moves, Move::writeTo)
-                        .flag(attempt > 1)
-                        .toBytes(),
+                (out, attempt) -> out.list(moves, Move::writeTo).flag(attempt > 1),
                 1);
     }
 
     @Override
     public CompletableFuture<Void> drain(String node, boolean draining) {
         return order(
-                Actions.DRAIN, _ -> new Encoder().string(node).flag(draining).toBytes(), 1);
+                Actions.DRAIN, (out, _) -> out.string(node).flag(draining), 1);
     }
 
     /**
      * Waits out a change of controller, whose successor may have inherited the order. One that timed out may still be waiting
      * at the same controller, so it is not sent again.
      */
-    private CompletableFuture<Void> order(Transport.Action action, IntFunction<byte[]> request, int attempt) {
+    private CompletableFuture<Void> order(Transport.Action action, ObjIntConsumer<Encoder> request, int attempt) {
+        String controller = layout.get().controller();
         return transport
-                .call(layout.get().controller(), action, request.apply(attempt), ORDER_TIMEOUT)
+                .call(controller, Actions.TICKET, Actions.EMPTY, ORDER_TIMEOUT)
+                .thenCompose(ticket -> {
+                    Encoder out = Ticket.readFrom(new Decoder(ticket)).writeTo(new Encoder());
+                    request.accept(out, attempt);
+                    return transport.call(controller, action, out.toBytes(), ORDER_TIMEOUT);
+                })
                 .thenRun(() -> {})
                 .exceptionallyCompose(failure -> {
                     if (!(Failures.unwrap(failure) instanceof SluiceException error) || error.status() != 503)

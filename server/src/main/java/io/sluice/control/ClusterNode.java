@@ -59,7 +59,7 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
     public void start(Host host) {
         agent.serve(host);
         agent.start();
-        AdminClient.serve(transport, office::order);
+        AdminClient.serve(transport, agent::layout, office::order);
         office.start();
     }
 

@@ -49,6 +49,9 @@ final class ControlledCluster implements AutoCloseable {
 
     Network network = (_, _, _) -> 1;
 
+    /** Whether a call still arrives after its sender has given up. */
+    boolean deliversLate;
+
     /** The nodes that have read in the bucket that another controller is at work. */
     final Set<String> seeIncumbent = ConcurrentHashMap.newKeySet();
 
@@ -203,9 +206,10 @@ final class ControlledCluster implements AutoCloseable {
                     .forEach(member -> convicted.add(member.name())));
             AdminClient.serve(
                     this,
+                    agent::layout,
                     order -> controller == null
                             ? CompletableFuture.failedFuture(AdminClient.noController("none here"))
-                            : controller.order(order));
+                            : CompletableFuture.completedFuture(order).thenCompose(controller::order));
         }
 
         void tick() {
@@ -277,7 +281,7 @@ final class ControlledCluster implements AutoCloseable {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             after(timeout.toMillis(), () -> reply.completeExceptionally(new UnreachableException("silent", true)));
             after(node.equals(self.name()) ? 1 : network.delayMillis(self.name(), node, action), () -> {
-                if (!killed && !reply.isDone()) nodes.get(node).answer(self.name(), action, request, reply);
+                if (!killed && (deliversLate || !reply.isDone())) nodes.get(node).answer(self.name(), action, request, reply);
             });
             return reply;
         }

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
+import io.sluice.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An order that has been acknowledged outlasts every change of controller. */
 @Timeout(60)
@@ -77,7 +80,7 @@ class OrdersTest {
     void aMoveOutlastsAHandOver(int atMillis) throws Exception {
         String from = cluster.layoutOf(CLIENT).shards().get(cluster.shard()).primary();
         beginHandOver(atMillis);
-        cluster.await(cluster.adminOf(CLIENT).move(List.of(new ClusterAdmin.Move(cluster.shard(), from, TARGET))));
+        cluster.await(move(from, TARGET));
         Layout.Goal goal = settledUnder(NEXT).shards().get(cluster.shard()).goal();
         assertThat(goal.copies()).containsExactly(TARGET);
         assertThat(goal.pin()).isEqualTo(Layout.Pin.COPIES_AND_PRIMARY);
@@ -137,6 +140,51 @@ class OrdersTest {
         cluster.elect(OLD);
         cluster.await(drain(true));
         assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDrainThatWasHeldUpDoesNotUndoItsEnd(boolean controllerChanges) throws Exception {
+        giveUpOn(Actions.DRAIN, () -> drain(true));
+        if (controllerChanges) cluster.elect(NEXT);
+        cluster.runFor(2_000);
+        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false));
+        cluster.elect(OLD);
+        cluster.runFor(10_000);
+        assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isFalse();
+    }
+
+    @Test
+    void aMoveThatWasHeldUpForAWholeTermIsNotMade() {
+        String from = cluster.layoutOf(CLIENT).shards().get(cluster.shard()).primary();
+        giveUpOn(Actions.MOVE, () -> move(from, TARGET));
+        cluster.elect(NEXT);
+        cluster.runFor(2_000);
+        cluster.elect(OLD);
+        cluster.runFor(10_000);
+        assertThat(settledUnder(OLD).shards().get(cluster.shard()).goal().pin()).isEqualTo(Layout.Pin.NONE);
+    }
+
+    @Test
+    void anOrderThatWasOvertakenIsSentAgainWhileItsSenderWaits() throws Exception {
+        cluster.network = (from, _, action) -> from.equals(CLIENT) && action.equals(Actions.DRAIN) ? 300 : 1;
+        CompletableFuture<Void> slow = drain(true);
+        cluster.runFor(10);
+        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false));
+        cluster.await(slow);
+        assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    /** That order arrives about 10 s after its sender has given up. */
+    private void giveUpOn(Transport.Action held, Supplier<CompletableFuture<Void>> order) {
+        cluster.deliversLate = true;
+        cluster.network = (_, _, action) -> action.equals(held) ? 20_000 : 1;
+        cluster.runUntil(order.get()::isCompletedExceptionally);
+        cluster.network = (_, _, _) -> 1;
+    }
+
+    private CompletableFuture<Void> move(String from, String to) {
+        return cluster.adminOf(CLIENT).move(List.of(new ClusterAdmin.Move(cluster.shard(), from, to)));
     }
 
     private CompletableFuture<Void> drain(boolean draining) {
