@@ -8,6 +8,6 @@
 
 **Fix.** If it works on both, the node is blamed only for keys that a successor would not use: a writer's own, and a term's segments. That alone would leave a shard waiting for good on the one node for which its owner record fails. So such a takeover reports itself as failed, and the controller tries that shard elsewhere. The first version did only that for `begun/` too. But that mark comes after the claim, so the next node had to seal the writer, with all its primaries. The takeover now forfeits the shard.
 
-**Cost.** A node for which only the catalog's key fails keeps its primaries, and their writes that add fields fail.
+**Cost.** It caused two bugs, since fixed: [slow claims](claims-wait-for-a-trial-each.md) and [new fields that failed](catalog-fails-for-one-node.md).
 
 **Test.** `WriteTrialsTest`, `PartialStoreIT.aNewShardLeavesANodeThatCannotClaimItAndTheOtherPrimariesStay`.

@@ -157,7 +157,7 @@ public final class Requests {
     }
 
     /** S3 answers {@code If-Match} on a key that is absent with a 404. */
-    private static boolean deniesCondition(BlobException e) {
+    public static boolean deniesCondition(BlobException e) {
         return e.kind() == BlobException.Kind.CONDITION_FAILED || e.kind() == BlobException.Kind.NOT_FOUND;
     }
 

@@ -3,6 +3,7 @@ package io.sluice.probe;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Concatenation;
 import io.sluice.blob.Errand;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Finds out whose fault it is that an urgent write keeps failing, by asking another node to try the like. If that works,
@@ -27,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class WriteTrials {
     private static final Transport.Action TRY = new Transport.Action("probe.write", Transport.Lane.CONTROL);
+    private static final Transport.Action KNOCK = new Transport.Action("probe.knock", Transport.Lane.CONTROL);
+    private static final BlobStore.Condition NEVER = new BlobStore.Condition.Matches("\"" + "0".repeat(32) + "\"");
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final long STUCK_MILLIS = 1_000;
     private static final long LOOK_EVERY_MILLIS = 250;
@@ -54,6 +58,10 @@ public final class WriteTrials {
                     Errand errand = new Errand(in.choice(Errand.Verb.values()), in.string(), in.number());
                     return new Encoder().flag(worksAtOnce(errand)).toBytes();
                 }));
+        transport.register(
+                KNOCK,
+                (_, request) -> fibers.supply(
+                        () -> new Encoder().flag(admitsWrites(new Decoder(request).string())).toBytes()));
     }
 
     public void run() {
@@ -81,13 +89,16 @@ public final class WriteTrials {
         List<Trouble> failing = bucket.health().suspectWrites(0);
         if (stuck.isOnlyHere() || !worksElsewhere(stuck.errand())) return false;
         boolean failsHere = !worksAtOnce(stuck.errand());
-        if (failsHere || differsForASuccessor(stuck.errand().key())) {
+        String key = stuck.errand().key();
+        if (failsHere || differsForASuccessor(key) || (isOfCatalog(key) && admitsWritesElsewhere(key))) {
             stuck.onWorkedElsewhere(failsHere);
             return false;
         }
+        stuck.onLikeWorked();
         // A failover claims many shards at once, and they cannot wait for a trial each.
         failing.stream()
                 .filter(trouble -> !differsForASuccessor(trouble.errand().key()))
+                .filter(trouble -> !isOfCatalog(trouble.errand().key()))
                 .forEach(Trouble::onLikeWorked);
         return true;
     }
@@ -97,22 +108,56 @@ public final class WriteTrials {
         return key.startsWith(Keys.WRITERS) || Keys.parseSegmentKey(key) != null;
     }
 
+    /** A write that adds a field needs these, and only a failover takes it to another node. */
+    private static boolean isOfCatalog(String key) {
+        return key.equals(Keys.CATALOG) || key.startsWith(Keys.DEFINITIONS);
+    }
+
     private boolean worksElsewhere(Errand errand) {
+        return askAPeer(
+                TRY,
+                peer -> new Encoder()
+                        .number(errand.verb().ordinal())
+                        .string(errand.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer))
+                        .number(errand.size()));
+    }
+
+    private boolean admitsWritesElsewhere(String key) {
+        return askAPeer(KNOCK, _ -> new Encoder().string(key));
+    }
+
+    private boolean askAPeer(Transport.Action action, Function<String, Encoder> request) {
         Layout layout = cluster.layout();
         List<String> peers = layout.nodes().keySet().stream()
                 .filter(node -> layout.isAlive(node) && !node.equals(cluster.localNode()))
                 .toList();
         if (peers.isEmpty()) return false;
         String peer = peers.get(fibers.random().nextInt(peers.size()));
-        String peersKey = errand.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer);
-        byte[] request = new Encoder()
-                .number(errand.verb().ordinal())
-                .string(peersKey)
-                .number(errand.size())
-                .toBytes();
-        CompletableFuture<byte[]> reply = transport.call(peer, TRY, request, TIMEOUT);
+        CompletableFuture<byte[]> reply = transport.call(peer, action, request.apply(peer).toBytes(), TIMEOUT);
         fibers.waitFor(reply, Fibers.FOREVER);
         return !reply.isCompletedExceptionally() && new Decoder(reply.join()).flag();
+    }
+
+    /**
+     * Whether a write of that very key gets as far as its condition, which cannot hold. In case the store ignores that, it
+     * brings the key's own bytes, and goes beside a key that has none.
+     */
+    private boolean admitsWrites(String key) {
+        if (bucket.health().unsafe() != null) return false;
+        Requests requests = briefly();
+        try {
+            BlobStore.Blob stored = requests.get(key);
+            String target = stored == null ? key + ".trial" : key;
+            byte[] bytes = stored == null ? new byte[1] : stored.bytes();
+            requests.send(
+                    new Errand(Errand.Verb.PUT, target, bytes.length),
+                    store -> store.put(target, BlobStore.Body.of(bytes), NEVER));
+            return false;
+        } catch (BlobException e) {
+            return Requests.deniesCondition(e);
+        } catch (CancellationException _) {
+            return false;
+        }
     }
 
     /** A node that has lost its primaries writes nothing, and would look well. So it tries on until a write works. */
@@ -125,16 +170,17 @@ public final class WriteTrials {
     }
 
     private boolean worksAtOnce(Errand errand) {
-        long deadline = fibers.millis() + TIMEOUT.toMillis();
         try {
-            imitate(
-                    errand,
-                    bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline)
-                            .givingUp(GiveUp.AT_ONCE));
+            imitate(errand, briefly());
             return true;
         } catch (BlobException | CancellationException _) {
             return false;
         }
+    }
+
+    private Requests briefly() {
+        long deadline = fibers.millis() + TIMEOUT.toMillis();
+        return bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline).givingUp(GiveUp.AT_ONCE);
     }
 
     /** The key ends as the real one does, since stores and proxies have rules by name. */

@@ -31,15 +31,27 @@ final class WriteTrialsTest {
     private record Node(SimFibers fibers, Bucket bucket) {}
 
     @ParameterizedTest
-    @ValueSource(strings = {"begun/i.0", "catalog", "shards/i.0/owner"})
+    @ValueSource(strings = {"begun/i.0", "catalog", "definitions/i/1-0", "shards/i.0/owner"})
     void aKeyThatFailsForAllIsNoNodesFault(String key) {
-        assertThat(isBlamed(key, key::equals, key::equals)).isFalse();
+        objects.objects().put("catalog", new BlobStore.Blob(new byte[3], "stored"));
+        Predicate<String> fails = failing -> failing.startsWith(key);
+        assertThat(isBlamed(key, fails, fails)).isFalse();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"writers/a-1/head", "shards/i.0/segments/1-1"})
     void aFailingKeyThatASuccessorWouldNotUseCounts(String key) {
         assertThat(isBlamed(key, key::equals, key::equals)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"catalog", "definitions/"})
+    void theCatalogCountsIfItFailsForOneNodeOnly(String prefix) {
+        BlobStore.Blob catalog = new BlobStore.Blob(new byte[3], "stored");
+        objects.objects().put("catalog", catalog);
+        String key = prefix.equals("catalog") ? prefix : prefix + "i/1-0";
+        assertThat(isBlamed(key, failing -> failing.startsWith(prefix), _ -> false)).isTrue();
+        assertThat(objects.objects()).containsEntry("catalog", catalog).allSatisfy((left, _) -> assertThat(left).doesNotStartWith("definitions/"));
     }
 
     @Test
