@@ -201,7 +201,7 @@ public final class Copy {
 
     /** Not across a takeover, whose writes are what the copy is waiting for. */
     private boolean isStarved() {
-        return proofs.isRunningOut()
+        return proofs.needsRoom()
                 && appliedId().term() == source.term()
                 && node.bucket().budget().wasRefusedLately();
     }

@@ -15,6 +15,9 @@ final class Proofs {
     /** Beyond this many, the oldest is so old that it would prove nothing useful. */
     private static final int MAX_WAITING = 32;
 
+    private static final long ASKS_UNTIL_MILLIS = 2 * Freshness.LIMIT_MILLIS;
+    private static final long ASKS_EVERY_MILLIS = 6 * ASKS_UNTIL_MILLIS;
+
     private record Proof(CheckpointId latest, Moment sentAt) {}
 
     private final Deque<Proof> waiting = new ArrayDeque<>();
@@ -56,9 +59,13 @@ final class Proofs {
         return moment != null && moment.ageMillis() < Freshness.LIMIT_MILLIS / 2;
     }
 
-    /** Whether it has had a proof, and the next is overdue. */
-    boolean isRunningOut() {
-        return proven != null && !isRecent();
+    /**
+     * Whether the next proof is overdue, and its writer should make room for it. If that has not helped for long, the cause
+     * is likely this node's own, and it asks only now and then.
+     */
+    boolean needsRoom() {
+        Moment moment = proven;
+        return moment != null && !isRecent() && moment.ageMillis() % ASKS_EVERY_MILLIS < ASKS_UNTIL_MILLIS;
     }
 
     /** Whether it cannot serve without a new proof. The wall clock is left out, since it may jump back. */

@@ -6,6 +6,8 @@ import io.sluice.id.CheckpointId;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.shard.Freshness;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ProofsTest implements Clock {
@@ -24,6 +26,17 @@ final class ProofsTest implements Clock {
         assertThat(proofs.serving()).isTrue();
         millis++;
         assertThat(proofs.serving()).isFalse();
+    }
+
+    @Test
+    void aCopyThatStaysWithoutAProofAsksItsWriterForRoomOnlyNowAndThen() {
+        proofs.onApplied(id(1));
+        proofs.onRead(id(1), Moment.now(this));
+        List<Long> askingSeconds = new ArrayList<>();
+        for (; millis < 600_000; millis += 1_000) {
+            if (proofs.needsRoom()) askingSeconds.add(millis / 1_000);
+        }
+        assertThat(askingSeconds).contains(5L, 19L, 125L).doesNotContain(4L).hasSizeLessThanOrEqualTo(100);
     }
 
     @Test
