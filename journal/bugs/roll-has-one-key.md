@@ -15,8 +15,8 @@
 
 The first version took two keys of three for a win. A test of rival changes then showed a reader that met the winner and the loser on one key each, while the third was slow, and put the loser in place. A change now also needs the third key to show no rival.
 
-**What remains.** That can still happen if two changes race within a round trip, the winner cannot reach the loser's key, and a reader then cannot reach one of the winner's. It acts as a late write of the loser, which the controller meets at its next check. While two keys cannot be read, searches are refused, as in an outage of the store. While two cannot be written, a partition can still leave two controllers, and a restart still slows refreshes.
+**What remains.** That can [still happen](roll-loser-comes-back.md) between two controllers. While two keys cannot be read, searches are refused, as in an outage of the store. While two cannot be written, a partition can still leave two controllers, and a restart still slows refreshes.
 
 **Cost.** A read of the roll is two requests and a write four, where each was one. That is one read a second for an idle cluster, and two a second for each node while there is no controller. While a key fails, a write of the roll takes 250 ms longer.
 
-**Test.** `StoredRollTest`. `RollCallTest`: `oneSideOfAPartitionStaysInOfficeWhileAKeyFails`, `aControllerWhoseLeaseHasLapsedRegainsItWhileAKeyFails`, `aRestartedNodeIsNamedWhileAKeyFails`.
+**Test.** `StoredRollTest`. `RollCallTest`: `oneSideOfAPartitionStaysInOfficeWhileAKeyFails`, `aControllerWhoseLeaseHasLapsedRegainsItWhileAKeyFails`, `aRestartedNodeIsNamedWhileAKeyFails`. The two cases that end in `WhileTwoKeysTakeNoWrites` assert what remains.

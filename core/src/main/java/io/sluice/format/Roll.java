@@ -22,18 +22,22 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
     /** A node. Its incarnation is the run of its process that answers the controller, or 0 if none does. */
     public record Entry(String name, String address, boolean alive, long incarnation) {}
 
-    /** What one of its keys holds. A missing or damaged copy has no roll. */
-    public record Version(long serial, @Nullable Roll roll) {
-        public static final Version NONE = new Version(0, null);
+    /**
+     * What one of its keys holds. A missing or damaged copy has no roll.
+     *
+     * @param revision rises with each change but that of the mark
+     */
+    public record Version(long serial, long revision, @Nullable Roll roll) {
+        public static final Version NONE = new Version(0, 0, null);
 
         public byte[] encode() {
-            return Envelope.ROLL.wrap(out -> Objects.requireNonNull(roll).writeTo(out.fixedLong(serial)));
+            return Envelope.ROLL.wrap(out -> Objects.requireNonNull(roll).writeTo(out.fixedLong(serial).number(revision)));
         }
 
         public static Version decode(byte[] bytes) {
             try {
                 Decoder in = Envelope.ROLL.unwrap(bytes);
-                return new Version(in.fixedLong(), readFrom(in));
+                return new Version(in.fixedLong(), in.number(), readFrom(in));
             } catch (CorruptDataException _) {
                 return NONE;
             }

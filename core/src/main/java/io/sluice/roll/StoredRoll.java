@@ -73,6 +73,9 @@ public final class StoredRoll {
 
     private final Set<String> failing = new HashSet<>();
 
+    /** So that a change outranks this node's earlier ones that were left half made. */
+    private long lastRevision;
+
     public StoredRoll(Fibers fibers) {
         this.fibers = fibers;
     }
@@ -95,7 +98,11 @@ public final class StoredRoll {
 
     /** False if another node has changed it since. Readers may have seen this one even so. */
     public boolean replace(Requests requests, Found found, Roll next) {
-        return spread(requests, new Version(found.version.serial() + 1, next), found.copies);
+        Version base = found.version;
+        boolean onlyMarks = next.equals(base.roll() == null ? null : base.roll().challenged(next.challenge()));
+        if (!onlyMarks) lastRevision = Math.max(lastRevision, base.revision()) + 1;
+        long revision = onlyMarks ? base.revision() : lastRevision;
+        return spread(requests, new Version(base.serial() + 1, revision, next), found.copies);
     }
 
     /** Two copies at least, and the third if those differ and it comes soon. */
@@ -135,14 +142,18 @@ public final class StoredRoll {
         return List.of();
     }
 
-    /** Of copies that all differ. Two changes that have won a key each are settled by a further number. */
+    /**
+     * Of copies that all differ. Two changes that have won a key each are settled by a further number. Either may have won the
+     * third key too, so it goes to the later revision: to undo that would bring back old names and orders, and to undo a mark is
+     * what its writer would have done next.
+     */
     private static Version newest(List<Copy> copies) {
         List<Version> versions = copies.stream()
                 .map(Copy::version)
-                .sorted(Comparator.comparingLong(Version::serial).reversed())
+                .sorted(Comparator.comparingLong(Version::serial).thenComparingLong(Version::revision).reversed())
                 .toList();
         Version first = versions.getFirst();
-        return first.serial() == versions.get(1).serial() ? new Version(first.serial() + 1, first.roll()) : first;
+        return first.serial() == versions.get(1).serial() ? new Version(first.serial() + 1, first.revision(), first.roll()) : first;
     }
 
     /** Whether two keys have come to have it, and the third has no rival: a reader that met that one may be putting it in place. */

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The roll's three keys act as one that is replaced with {@code If-Match}. */
 final class StoredRollTest {
@@ -121,6 +123,33 @@ final class StoredRollTest {
             assertThat(winners).as("seed %d", seed).isSubsetOf(Set.of(first));
         }
         assertThat(wins).isGreaterThan(150);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+    void aMarkThatLostNeverUndoesTheChangeThatWon(int losersKey, int readersMissingKey) {
+        race(roll(2), roll(1).challenged(7), losersKey);
+        fail(readersMissingKey);
+        assertThat(read()).isEqualTo(2);
+    }
+
+    /** A known issue: it should read the winner's. */
+    @Test
+    void aControllersChangeThatLostCanUndoAnothersIfEachMissesADifferentKey() {
+        race(roll(2), roll(3), 0);
+        fail(2);
+        assertThat(read()).isEqualTo(3);
+    }
+
+    /** Two changes to one version, of which the loser reaches only one key, and the winner only the others. */
+    private void race(Roll winner, Roll loser, int losersKey) {
+        write(1);
+        StoredRoll.Found base = run(StoredRoll::read);
+        faults.unwritable = Keys.ROLL.get(losersKey)::equals;
+        boolean won = run((stored, requests) -> stored.replace(requests, base, winner));
+        faults.unwritable = _ -> false;
+        boolean alsoWon = run((stored, requests) -> stored.replace(requests, base, loser));
+        assertThat(List.of(won, alsoWon)).containsExactly(true, false);
     }
 
     @Test
