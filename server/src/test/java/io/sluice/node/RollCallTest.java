@@ -129,9 +129,10 @@ final class RollCallTest {
                 roll.fibers().supply(() -> new RollKeeper(roll, NEW).rivals(false, Map::of));
         world.runFor(3_000);
         RollCall dead = open();
-        dead.fibers().start(() -> dead.replace(dead.read(), late));
+        CompletableFuture<Boolean> landed = dead.fibers().supply(() -> dead.replace(dead.read(), late));
 
         assertThat(world.runUntil(found::isDone, 20_000)).isTrue();
+        assertThat(landed).isCompletedWithValue(true);
         assertThat(found.join()).isEmpty();
     }
 
@@ -391,6 +392,50 @@ final class RollCallTest {
     void aRestartedNodeIsNamedWhileAKeyFails(String key) {
         failKey(key);
         restartAndOutlast();
+    }
+
+    @ParameterizedTest
+    @FieldSource("io.sluice.format.Keys#ROLL")
+    void aKeyThatFailsNeverEndsTheLease(String key) {
+        failKey(key);
+        assertThat(world.runUntil(() -> !old.keeper().holdsRoll(1), 100_000)).isFalse();
+    }
+
+    /** A known issue: only one of them should. */
+    @Test
+    void bothSidesOfAPartitionStayInOfficeWhileTwoKeysTakeNoWrites() {
+        running = false;
+        Layout.Member mate = new Layout.Member("new", "", "", "new:1", true, false);
+        Layout both = alone(OLD, 1, true).layout();
+        TreeMap<String, Layout.Member> members = new TreeMap<>(both.nodes());
+        members.put("new", mate);
+        AtomicReference<Attendance> office = new AtomicReference<>(new Attendance(
+                new Layout(1, 2, "old", members, new TreeMap<>()), Map.of("old", 1L, "new", 2L), true, true));
+        Kept first = keep(OLD, office::get);
+        world.runFor(3_000);
+
+        faults.unwritable = Keys.ROLL.subList(0, 2)::contains;
+        office.set(alone(OLD, 1, false));
+        Kept second = keep(NEW, () -> alone(NEW, 2, true));
+        world.runFor(60_000);
+        assertThat(first.keeper().holdsRoll(1)).isTrue();
+        assertThat(second.keeper().holdsRoll(2)).isTrue();
+        assertThat(second.incumbent().isAtWorkBeside(2, () -> Map.of("new", 2L))).isFalse();
+        assertThat(List.of(first, second)).as("neither vouches, so no answer is wrong").noneMatch(side -> side.keeper().knowsEveryMember());
+    }
+
+    /** A known issue: refreshes of its shards take 10 s meanwhile. */
+    @Test
+    void aRestartedNodeIsNotNamedWhileTwoKeysTakeNoWrites() {
+        running = false;
+        faults.unwritable = Keys.ROLL.subList(0, 2)::contains;
+        Registration again = new Registration("old", "", "", "old:1", 3);
+        RollCall roll = open();
+        CompletableFuture<Void> named = roll.fibers().run(() -> roll.outlastPredecessor(again));
+        found(again, true, () -> alone(again, 2, true));
+        assertThat(world.runUntil(named::isDone, 60_000)).isFalse();
+        faults.unwritable = _ -> false;
+        assertThat(world.runUntil(named::isDone, 15_000)).isTrue();
     }
 
     /** It has its coordinator, so nothing else would show the stranger's controller that it is at work. */
