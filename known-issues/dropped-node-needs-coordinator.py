@@ -16,8 +16,10 @@ with Cluster("--nodes", 3, *QUICK, "--node-arg=--replace-after=2s") as c:
     dropped = next(n for n in c.holders("a", kind="r") if n != controller)
     c.pause(dropped)
     until(
-        lambda: dropped not in str(c.ok("GET", "/_cat/nodes", node=controller))
-        and dropped not in c.holders("a", kind="r", node=controller),
+        lambda: (
+            dropped not in str(c.ok("GET", "/_cat/nodes", node=controller))
+            and dropped not in c.holders("a", kind="r", node=controller)
+        ),
         what="the node to be dropped",
     )
     time.sleep(5)
@@ -26,4 +28,6 @@ with Cluster("--nodes", 3, *QUICK, "--node-arg=--replace-after=2s") as c:
     c.resume(dropped)
     time.sleep(20)
     status = c.call("GET", "/_ready", node=dropped)[0]
-    verdict(status == 200, f"expected the node to be ready 20 s after it woke; got {status}")
+    verdict(
+        status == 200, f"expected the node to be ready 20 s after it woke; got {status}"
+    )

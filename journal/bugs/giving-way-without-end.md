@@ -8,6 +8,6 @@
 
 **Fix.** A copy asks for room until its proof is 20 s old. After that it asks for 15 s in every two minutes, in case the cap is the cause after all.
 
-**Cost.** Writes are still slow during those 15 s. Under a cap so low that 15 s of giving way bring no proof, a copy may wait 105 s longer for one.
+**Cost.** Writes are still slow during those 15 s, and recover over the next 30: in three spans of 15 s they ran at 1.4, 3.0 and 5.3 a second, against 8.7 before the fault. Under a cap so low that 15 s of giving way bring no proof, a copy may wait 105 s longer for one.
 
 **Test.** `ProofsTest.aCopyThatStaysWithoutAProofAsksItsWriterForRoomOnlyNowAndThen`.

@@ -27,11 +27,13 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
      *
      * @param revision rises with each change but that of the mark
      */
-    public record Version(long serial, long revision, @Nullable Roll roll) {
+    public record Version(
+            long serial, long revision, @Nullable Roll roll) {
         public static final Version NONE = new Version(0, 0, null);
 
         public byte[] encode() {
-            return Envelope.ROLL.wrap(out -> Objects.requireNonNull(roll).writeTo(out.fixedLong(serial).number(revision)));
+            return Envelope.ROLL.wrap(out ->
+                    Objects.requireNonNull(roll).writeTo(out.fixedLong(serial).number(revision)));
         }
 
         public static Version decode(byte[] bytes) {

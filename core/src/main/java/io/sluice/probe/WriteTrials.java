@@ -60,8 +60,9 @@ public final class WriteTrials {
                 }));
         transport.register(
                 KNOCK,
-                (_, request) -> fibers.supply(
-                        () -> new Encoder().flag(admitsWrites(new Decoder(request).string())).toBytes()));
+                (_, request) -> fibers.supply(() -> new Encoder()
+                        .flag(admitsWrites(new Decoder(request).string()))
+                        .toBytes()));
     }
 
     public void run() {
@@ -133,7 +134,8 @@ public final class WriteTrials {
                 .toList();
         if (peers.isEmpty()) return false;
         String peer = peers.get(fibers.random().nextInt(peers.size()));
-        CompletableFuture<byte[]> reply = transport.call(peer, action, request.apply(peer).toBytes(), TIMEOUT);
+        CompletableFuture<byte[]> reply =
+                transport.call(peer, action, request.apply(peer).toBytes(), TIMEOUT);
         fibers.waitFor(reply, Fibers.FOREVER);
         return !reply.isCompletedExceptionally() && new Decoder(reply.join()).flag();
     }
@@ -180,7 +182,8 @@ public final class WriteTrials {
 
     private Requests briefly() {
         long deadline = fibers.millis() + TIMEOUT.toMillis();
-        return bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline).givingUp(GiveUp.AT_ONCE);
+        return bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline)
+                .givingUp(GiveUp.AT_ONCE);
     }
 
     /** The key ends as the real one does, since stores and proxies have rules by name. */

@@ -36,6 +36,9 @@ public final class StoredRoll {
     /** A key that takes longer is not waited for, if the others can do without it. */
     private static final long SLOW_MILLIS = 250;
 
+    /** On a store that refuses requests, a third read would only compete with the other two. */
+    private static final long SLOW_WHEN_BUSY_MILLIS = 1_000;
+
     private record Copy(String key, Version version, BlobStore.Condition unchanged, Moment sentAt) {
         static Copy of(String key, BlobStore.Blob blob, Moment sentAt) {
             return new Copy(key, Version.decode(blob.bytes()), new BlobStore.Condition.Matches(blob.etag()), sentAt);
@@ -113,7 +116,9 @@ public final class StoredRoll {
         List<CompletableFuture<Copy>> reads = new ArrayList<>();
         try {
             for (String key : keys.subList(0, MAJORITY)) reads.add(fibers.supply(() -> fetch(untilDone, key)));
-            fibers.waitFor(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)), SLOW_MILLIS);
+            fibers.waitFor(
+                    CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)),
+                    requests.areScarce() ? SLOW_WHEN_BUSY_MILLIS : SLOW_MILLIS);
             if (agreeing(answers(reads)).isEmpty()) reads.add(fibers.supply(() -> fetch(untilDone, keys.getLast())));
             while (answers(reads).size() < MAJORITY) awaitAnother(reads);
             if (agreeing(answers(reads)).isEmpty()) reads.forEach(read -> fibers.waitFor(read, SLOW_MILLIS));
@@ -150,10 +155,14 @@ public final class StoredRoll {
     private static Version newest(List<Copy> copies) {
         List<Version> versions = copies.stream()
                 .map(Copy::version)
-                .sorted(Comparator.comparingLong(Version::serial).thenComparingLong(Version::revision).reversed())
+                .sorted(Comparator.comparingLong(Version::serial)
+                        .thenComparingLong(Version::revision)
+                        .reversed())
                 .toList();
         Version first = versions.getFirst();
-        return first.serial() == versions.get(1).serial() ? new Version(first.serial() + 1, first.revision(), first.roll()) : first;
+        return first.serial() == versions.get(1).serial()
+                ? new Version(first.serial() + 1, first.revision(), first.roll())
+                : first;
     }
 
     /** Whether two keys have come to have it, and the third has no rival: a reader that met that one may be putting it in place. */

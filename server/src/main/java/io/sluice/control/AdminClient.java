@@ -51,13 +51,12 @@ final class AdminClient implements ClusterAdmin {
     }
 
     static void serve(
-            Transport transport,
-            Supplier<Layout> layout,
-            Function<Consumer<Planner>, CompletableFuture<Void>> office) {
+            Transport transport, Supplier<Layout> layout, Function<Consumer<Planner>, CompletableFuture<Void>> office) {
         OrderTickets tickets = new OrderTickets(() -> layout.get().epoch());
         transport.register(
                 Actions.TICKET,
-                (_, _) -> CompletableFuture.completedFuture(tickets.draw().writeTo(new Encoder()).toBytes()));
+                (_, _) -> CompletableFuture.completedFuture(
+                        tickets.draw().writeTo(new Encoder()).toBytes()));
         transport.register(Actions.MOVE, (_, request) -> {
             Decoder in = new Decoder(request);
             Ticket ticket = Ticket.readFrom(in);
@@ -96,15 +95,12 @@ final class AdminClient implements ClusterAdmin {
     @Override
     public CompletableFuture<Void> move(List<Move> moves) {
         return order(
-                Actions.MOVE,
-                (out, attempt) -> out.list(moves, Move::writeTo).flag(attempt > 1),
-                1);
+                Actions.MOVE, (out, attempt) -> out.list(moves, Move::writeTo).flag(attempt > 1), 1);
     }
 
     @Override
     public CompletableFuture<Void> drain(String node, boolean draining) {
-        return order(
-                Actions.DRAIN, (out, _) -> out.string(node).flag(draining), 1);
+        return order(Actions.DRAIN, (out, _) -> out.string(node).flag(draining), 1);
     }
 
     /**

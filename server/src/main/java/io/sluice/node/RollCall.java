@@ -88,7 +88,9 @@ final class RollCall {
             } catch (CancellationException | BlobException _) {
                 // It stays unsure.
             }
-            fibers.sleep(Math.max(0, READ_MILLIS - LOOK_MILLIS - sentAt.ageMillis()));
+            // Under a low cap these reads would leave none for the copies' proofs.
+            long gapMillis = bucket.budget().wasRefusedLately() ? Standing.NAME_KEPT_MILLIS / 2 : READ_MILLIS;
+            fibers.sleep(Math.max(0, gapMillis - LOOK_MILLIS - sentAt.ageMillis()));
         }
     }
 

@@ -131,6 +131,11 @@ final class RollKeeper {
                             .collect(Collectors.toMap(Registration::name, Registration::incarnation)));
         };
         RollCall.Verdict verdict = call.challenge(RollCall.Asked.ANY_NODE, needsNoChallenge);
+        while (verdict.answered() && usedDisk && mayHaveDroppedThisNode(Objects.requireNonNull(verdict.roll()))) {
+            LOG.error(
+                    "the cluster on this bucket has dropped this node, which waits until that cluster reaches its coordinator");
+            verdict = call.challenge(RollCall.Asked.ANY_NODE, needsNoChallenge);
+        }
         boolean runsOnThisBucket = verdict.answered();
         while (verdict.answered() && isOfThisNode.test(Objects.requireNonNull(verdict.roll()))) {
             LOG.error("this node's cluster is running, but its coordinator lists none of the other nodes."
@@ -265,6 +270,11 @@ final class RollKeeper {
             Registration node = entry.name().equals(self.name()) ? self : listed.get(entry.name());
             return node != null && Incarnations.hasEnded(entry.incarnation(), node.incarnation());
         });
+    }
+
+    /** A roll beats while its controller lacks the coordinator, which may then be this node's. */
+    private boolean mayHaveDroppedThisNode(Roll roll) {
+        return roll.entry(self.name()) == null && roll.beat() != 0;
     }
 
     private boolean hasThisAddress(Roll roll) {

@@ -281,7 +281,8 @@ final class ControlledCluster implements AutoCloseable {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             after(timeout.toMillis(), () -> reply.completeExceptionally(new UnreachableException("silent", true)));
             after(node.equals(self.name()) ? 1 : network.delayMillis(self.name(), node, action), () -> {
-                if (!killed && (deliversLate || !reply.isDone())) nodes.get(node).answer(self.name(), action, request, reply);
+                if (!killed && (deliversLate || !reply.isDone()))
+                    nodes.get(node).answer(self.name(), action, request, reply);
             });
             return reply;
         }

@@ -2,7 +2,10 @@ package io.sluice.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
+import io.sluice.blob.Errand;
+import io.sluice.blob.Priority;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -320,6 +324,52 @@ final class RollCallTest {
     }
 
     @Test
+    void aDroppedNodeWaitsForAClusterThatLacksItsCoordinator() {
+        running = false;
+        keep(OLD, () -> alone(OLD, 1, false));
+        Map<String, Registration> registered = new TreeMap<>();
+        RollCall roll = open();
+        CompletableFuture<List<Roll.Entry>> rivals =
+                roll.fibers().supply(() -> new RollKeeper(roll, NEW).rivals(true, () -> registered));
+        assertThat(world.runUntil(rivals::isDone, 60_000)).isFalse();
+        registered.put("old", OLD);
+        world.runFor(2_000);
+        assertThat(rivals).isCompletedWithValue(List.of());
+    }
+
+    @Test
+    void aNodeThatTheStoreRefusesReadsTheRollHalfAsOftenAndKeepsItsName() {
+        running = false;
+        world.runFor(1_000);
+        AtomicInteger reads = new AtomicInteger();
+        faults.refused = key -> Keys.ROLL.contains(key) && reads.incrementAndGet() < 0;
+        SimFibers fibers = new SimFibers(world);
+        SimStore store = new SimStore(world, objects, fibers, faults);
+        Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
+        FakeView view = new FakeView("old");
+        view.accept(alone(OLD, 1, true).layout());
+        Standing standing = new Standing(fibers, view, OLD, () -> {});
+        fibers.start(() -> new RollCall(fibers, bucket).consult(standing));
+        world.runFor(1_000);
+        for (int i = 0; i < 20; i++) {
+            fibers.start(() -> beRefusedOnce(bucket));
+            assertThat(world.runUntil(() -> !standing.holdsItsName(), 3_000)).isFalse();
+        }
+        assertThat(reads).hasValueLessThan(70);
+    }
+
+    private static void beRefusedOnce(Bucket bucket) {
+        AtomicInteger tries = new AtomicInteger();
+        bucket.requests(Priority.URGENT, () -> true)
+                .send(
+                        new Errand(Errand.Verb.PUT, "log", 1),
+                        _ -> tries.getAndIncrement() == 0
+                                ? CompletableFuture.failedFuture(
+                                        new BlobException(BlobException.Kind.THROTTLED, "busy", null))
+                                : CompletableFuture.completedFuture(""));
+    }
+
+    @Test
     void aMarkThatOnlyAControllerUndoesLetsNoStrangerIn() {
         loseTheControllerOfThree();
         RollCall roll = open();
@@ -420,8 +470,11 @@ final class RollCallTest {
         world.runFor(60_000);
         assertThat(first.keeper().holdsRoll(1)).isTrue();
         assertThat(second.keeper().holdsRoll(2)).isTrue();
-        assertThat(second.incumbent().isAtWorkBeside(2, () -> Map.of("new", 2L))).isFalse();
-        assertThat(List.of(first, second)).as("neither vouches, so no answer is wrong").noneMatch(side -> side.keeper().knowsEveryMember());
+        assertThat(second.incumbent().isAtWorkBeside(2, () -> Map.of("new", 2L)))
+                .isFalse();
+        assertThat(List.of(first, second))
+                .as("neither vouches, so no answer is wrong")
+                .noneMatch(side -> side.keeper().knowsEveryMember());
     }
 
     /** A known issue: refreshes of its shards take 10 s meanwhile. */

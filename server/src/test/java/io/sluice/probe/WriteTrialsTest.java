@@ -50,8 +50,11 @@ final class WriteTrialsTest {
         BlobStore.Blob catalog = new BlobStore.Blob(new byte[3], "stored");
         objects.objects().put("catalog", catalog);
         String key = prefix.equals("catalog") ? prefix : prefix + "i/1-0";
-        assertThat(isBlamed(key, failing -> failing.startsWith(prefix), _ -> false)).isTrue();
-        assertThat(objects.objects()).containsEntry("catalog", catalog).allSatisfy((left, _) -> assertThat(left).doesNotStartWith("definitions/"));
+        assertThat(isBlamed(key, failing -> failing.startsWith(prefix), _ -> false))
+                .isTrue();
+        assertThat(objects.objects())
+                .containsEntry("catalog", catalog)
+                .allSatisfy((left, _) -> assertThat(left).doesNotStartWith("definitions/"));
     }
 
     @Test
