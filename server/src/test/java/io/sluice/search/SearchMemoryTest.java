@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.ShardView;
 import io.sluice.query.RequestWork;
+import io.sluice.search.count.Helpers;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.lucene.OpenShard;
@@ -36,6 +37,7 @@ class SearchMemoryTest {
     private static final int SHARDS = 8;
     private static final String WORDS = "oak desk ".repeat(500);
 
+    private final LongAdder askedForHelp = new LongAdder();
     private SearchRig rig;
 
     @BeforeEach
@@ -137,6 +139,15 @@ class SearchMemoryTest {
         assertThat(claimedByFilters("{'prefix':{'title':'o'}}")).isGreaterThan(200 * 16 * 5_700L);
     }
 
+    /** Each thread would open them all for itself. */
+    @Test
+    void filtersThatTakeMuchAreLeftToOneThread() throws IOException {
+        rig.load(Collections.nCopies(SHARDS * 4_500, "{'title':'" + words("o%x ", 16) + "'}")
+                .toArray(String[]::new));
+        claimedByFilters("{'prefix':{'title':'o'}}");
+        assertThat(askedForHelp.sum()).isZero();
+    }
+
     private static String words(String format, int count) {
         return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining());
     }
@@ -177,6 +188,14 @@ class SearchMemoryTest {
             @Override
             public void holdBriefly(long bytes) {
                 brief.accumulate(bytes);
+            }
+
+            @Override
+            public Helpers helpers() {
+                return _ -> {
+                    askedForHelp.increment();
+                    return false;
+                };
             }
         };
         SearchBody body = new SearchBody(singleQuoted.replace('\'', '"').getBytes(StandardCharsets.UTF_8));

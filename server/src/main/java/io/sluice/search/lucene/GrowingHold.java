@@ -12,6 +12,10 @@ final class GrowingHold {
         this.pulse = pulse;
     }
 
+    long bytes() {
+        return bytes;
+    }
+
     /** Throws if the node has no room, or the search is over. */
     void add(long more) {
         bytes += more;

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
@@ -166,6 +167,9 @@ public final class LuceneSearch {
         private final Map<IndexRef, Plan> compiled = new LinkedHashMap<>();
         private final Map<Integer, Part> byRank = new LinkedHashMap<>();
 
+        /** Each helper would open them for itself, and they are claimed only once. */
+        private volatile boolean hasLargeFilters;
+
         Run(Task task, List<OpenShard> shards, Pulse pulse) {
             this.task = task;
             this.request = task.body().request();
@@ -187,7 +191,7 @@ public final class LuceneSearch {
             Workspace workspace = new Workspace(memory.oneSearch(), pulse::hold);
             Bucket root = aggregations.newBucket(workspace);
             pulse.hold(Census.bindingBytes(aggregations, byRank.size()));
-            Census census = new Census(aggregations, root, workspace, kept, pulse.helpers());
+            Census census = new Census(aggregations, root, workspace, kept, this::lend);
             for (Part part : byRank.values()) {
                 Conjunction query = queries.apply(part.plan);
                 Shortlist few = part.scanner.shortlist(query);
@@ -203,13 +207,17 @@ public final class LuceneSearch {
         /** The bucket's own count stays that of the query. */
         private void countGlobal(Aggregations aggregations, Bucket root, Workspace workspace) throws IOException {
             long matches = root.count();
-            Census census = new Census(aggregations, root, workspace, kept, pulse.helpers());
+            Census census = new Census(aggregations, root, workspace, kept, this::lend);
             for (Part part : byRank.values()) {
                 Query everything = part.plan.everything;
                 census.add(part.identity, scope(part, everything, Long.MAX_VALUE, workspace), everything, true);
             }
             census.finish();
             root.addDocuments(matches - root.count());
+        }
+
+        private boolean lend(BooleanSupplier step) {
+            return !hasLargeFilters && pulse.helpers().lend(step);
         }
 
         private Scope scope(Part part, Query counted, long candidates, Workspace workspace) {
@@ -219,7 +227,7 @@ public final class LuceneSearch {
                     plan.schema,
                     part.scanner.conditions(),
                     candidates,
-                    new OpenFilters(plan, part.scanner)::compile,
+                    new OpenFilters(plan, part.scanner, () -> hasLargeFilters = true)::compile,
                     plan::now,
                     terms,
                     workspace,

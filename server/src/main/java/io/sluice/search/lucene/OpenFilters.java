@@ -45,14 +45,19 @@ final class OpenFilters {
     /** So many are claimed at their worst, which spares a usual search a second look at their terms. */
     private static final int PATTERNS_NOT_LOOKED_AT = 8;
 
+    private static final int LARGE_BYTES = 4 << 20;
+
     private final Plan plan;
     private final ShardScanner shard;
+    private final Runnable onLarge;
     private final GrowingHold memory;
     private final Set<JsonNode> counted = Collections.newSetFromMap(new IdentityHashMap<>(2));
     private final Map<Query, Integer> bytesByClause = new HashMap<>(2);
     private int patterns;
 
-    OpenFilters(Plan plan, ShardScanner shard) {
+    /** @param onLarge is run once they take megabytes */
+    OpenFilters(Plan plan, ShardScanner shard, Runnable onLarge) {
+        this.onLarge = onLarge;
         this.plan = plan;
         this.shard = shard;
         this.memory = new GrowingHold(shard.pulse);
@@ -63,6 +68,7 @@ final class OpenFilters {
         if (counted.add(json)) {
             memory.add((long) BYTES_FOR_A_LIST * filter.lists());
             for (Query clause : clausesOfSeveralTerms(filter.query())) memory.add(furtherBytes(clause));
+            if (memory.bytes() > LARGE_BYTES) onLarge.run();
         }
         return filter;
     }
