@@ -8,11 +8,9 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 import org.jspecify.annotations.Nullable;
@@ -139,9 +137,6 @@ record GraphPhrase(QueryScope scope, String field, int slop, int expansions) {
 
     private SpanQuery word(String form, boolean isPrefix) {
         Term term = new Term(field, form);
-        if (!isPrefix) return new SpanTermQuery(term);
-        var prefix = new SpanMultiTermQueryWrapper<>(new PrefixQuery(term));
-        prefix.setRewriteMethod(new SpanMultiTermQueryWrapper.TopTermsSpanBooleanQueryRewrite(expansions));
-        return prefix;
+        return isPrefix ? PhrasePrefixQuery.firstEndings(term, expansions) : new SpanTermQuery(term);
     }
 }

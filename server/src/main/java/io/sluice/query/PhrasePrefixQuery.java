@@ -110,7 +110,10 @@ final class PhrasePrefixQuery extends Query {
         }
     }
 
-    /** The same phrase with every term that starts with its last word, which needs no index to build. */
+    /**
+     * The same phrase for one text, which needs no index to build. Its last word stands for as many terms as a query may have.
+     * They are the text's first, and so include those by which it matched.
+     */
     Query unexpanded() {
         Term[][] words = phrase.getTermArrays();
         int[] positions = phrase.getPositions();
@@ -123,17 +126,25 @@ final class PhrasePrefixQuery extends Query {
         int gaps = positions[words.length - 1] - positions[0] - (words.length - 1);
         var near = new SpanNearQuery.Builder(words[0][0].field(), exact)
                 .setSlop(exact ? 0 : Math.clamp((long) phrase.getSlop() + gaps, 0, Integer.MAX_VALUE));
+        int terms = Arrays.stream(words).mapToInt(forms -> forms.length).sum();
+        int endings = 1 + Math.max(0, IndexSearcher.getMaxClauseCount() - terms) / words[words.length - 1].length;
         for (int i = 0; i < words.length; i++) {
             if (exact && i > 0 && positions[i] - positions[i - 1] > 1) near.addGap(positions[i] - positions[i - 1] - 1);
             boolean last = i == words.length - 1;
             // Spans cannot overlap, and a text as indexed has several terms at one position.
             if (!last && positions[i + 1] == positions[i]) continue;
             near.addClause(new SpanOrQuery(Arrays.stream(words[i])
-                    .map(term ->
-                            last ? new SpanMultiTermQueryWrapper<>(new PrefixQuery(term)) : new SpanTermQuery(term))
+                    .map(term -> last ? firstEndings(term, endings) : new SpanTermQuery(term))
                     .toArray(SpanQuery[]::new)));
         }
         return near.build();
+    }
+
+    /** Stands for the first terms, in their order, that start with the prefix. */
+    static SpanQuery firstEndings(Term prefix, int count) {
+        var endings = new SpanMultiTermQueryWrapper<>(new PrefixQuery(prefix));
+        endings.setRewriteMethod(new SpanMultiTermQueryWrapper.TopTermsSpanBooleanQueryRewrite(count));
+        return endings;
     }
 
     @Override

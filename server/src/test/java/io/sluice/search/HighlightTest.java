@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
@@ -191,6 +193,16 @@ class HighlightTest {
             throws IOException {
         Schema schema = Schema.of((ObjectNode) json(settings), (ObjectNode) json(mappings));
         return marks(schema, field, new TermQuery(new Term(field, word)), source);
+    }
+
+    @Test
+    void anUnfinishedPhraseIsMarkedInATextWithThousandsOfEndings() throws IOException {
+        Schema schema = Schema.of(Json.object(), (ObjectNode) json("{'properties':{'t':{'type':'text'}}}"));
+        Query query = QueryCompiler.compile(schema, json("{'match_phrase_prefix':{'t':'oak d'}}"), 0)
+                .query();
+        String endings = IntStream.range(0, 10_000).mapToObj(n -> "do" + n).collect(Collectors.joining(". "));
+        assertThat(marks(schema, "t", query, "{'t':['" + endings + "','oak desk']}"))
+                .containsExactly("<em>oak</em> <em>desk</em>");
     }
 
     @Test
