@@ -194,6 +194,11 @@ final class Attempt implements Peers.Listener {
     }
 
     @Override
+    public void waiting(long nowNanos) {
+        fanOut.onWaiting(nowNanos);
+    }
+
+    @Override
     public void slow() {
         if (patient || purpose.role() == Role.HEDGE) return;
         List<Target> missed = missed(Why.REFUSED, "was slow");

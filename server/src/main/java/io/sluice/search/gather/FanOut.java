@@ -128,7 +128,11 @@ final class FanOut {
 
     void onAnswered(Part.Answered part, NodeQuery.Share share) {
         boolean fetchesLater = share == NodeQuery.Share.FETCH_BEST || share == NodeQuery.Share.FETCH_LATER;
-        if (fetchesLater && search.task().lease() == null) holds.keep(part);
+        if (fetchesLater && search.task().lease() == null) holds.keep(part, peers.now());
+    }
+
+    void onWaiting(long nowNanos) {
+        holds.renewIfDue(nowNanos);
     }
 
     void fail(Throwable failure) {

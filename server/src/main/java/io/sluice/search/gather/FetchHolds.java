@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -18,32 +17,31 @@ import java.util.stream.Collectors;
  * after its last use, and a search that lost one would have to run again. Any thread may call it.
  */
 final class FetchHolds {
-    private static final long RENEW_EVERY_MILLIS = 1_000;
+    /** A hold lasts 3 s. Searches wait when nodes are overloaded, so each renewal adds to what delays them. */
+    private static final long RENEW_EVERY_NANOS = 2_000_000_000;
 
     private final Search search;
     private final CompletableFuture<?> queryPhase;
     private final Queue<Part.Answered> answered = new ConcurrentLinkedQueue<>();
+    private volatile long renewedNanos;
 
     FetchHolds(Search search, CompletableFuture<?> queryPhase) {
         this.search = search;
         this.queryPhase = queryPhase;
     }
 
-    synchronized void keep(Part.Answered part) {
-        if (answered.isEmpty()) renewLater();
+    synchronized void keep(Part.Answered part, long nowNanos) {
+        if (answered.isEmpty()) renewedNanos = nowNanos;
         answered.add(part);
     }
 
-    private void renewLater() {
-        CompletableFuture<Boolean> due =
-                new CompletableFuture<Boolean>().completeOnTimeout(true, RENEW_EVERY_MILLIS, TimeUnit.MILLISECONDS);
-        Cancellable.cancelWhenDone(queryPhase, due);
-        var _ = due.thenRunAsync(() -> {
-            Map<Integer, ShardRef> byRank =
-                    search.shards().stream().collect(Collectors.toMap(ShardRef::rank, shard -> shard));
-            answered.forEach(part -> renew(part, byRank));
-            renewLater();
-        });
+    /** Call it often while the search waits, from one thread at a time. */
+    void renewIfDue(long nowNanos) {
+        if (answered.isEmpty() || nowNanos - renewedNanos < RENEW_EVERY_NANOS || queryPhase.isDone()) return;
+        renewedNanos = nowNanos;
+        Map<Integer, ShardRef> byRank =
+                search.shards().stream().collect(Collectors.toMap(ShardRef::rank, shard -> shard));
+        answered.forEach(part -> renew(part, byRank));
     }
 
     /** A fetch of no hits is such a use. */

@@ -28,8 +28,11 @@ public final class Peers {
     private static final long LATELY_NANOS = 2_000_000_000;
     private static final double WEIGHT_OF_LATEST_CALL = 1.0 / 64;
 
-    /** Told how a call is going, on the ticking thread, and but for {@link #stillSilent} at most once each. */
+    /** Told how a call is going, on the ticking thread, and at most once each unless it says otherwise. */
     interface Listener {
+        /** At every tick. */
+        default void waiting(long nowNanos) {}
+
         void slow();
 
         void silent();
@@ -198,6 +201,7 @@ public final class Peers {
                 listener.expired();
                 return;
             }
+            listener.waiting(now);
             long waited = now - startNanos;
             boolean slow = pace.isLate(waited);
             // A long search on a live node is silent too, and only a ping tells the two apart. Hundreds of gatherers

@@ -83,6 +83,11 @@ final class RelayCall implements Peers.Listener {
                 result);
     }
 
+    @Override
+    public void waiting(long nowNanos) {
+        fanOut.onWaiting(nowNanos);
+    }
+
     /** The relay hedges its own late calls. */
     @Override
     public void slow() {}

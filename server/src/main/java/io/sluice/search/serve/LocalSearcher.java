@@ -274,6 +274,8 @@ public final class LocalSearcher implements ShardSearcher {
     private CompletableFuture<List<byte[]>> fetch(NodeFetch fetch, TakenViews taken) {
         try {
             fetch.shards().forEach(shard -> take(fetch.task(), shard, taken));
+            // It came only to keep its views, and must not add to a queue that may be why its search waits.
+            if (fetch.hits().isEmpty()) return CompletableFuture.completedFuture(List.of());
             Lane lane = fetch.hits().size() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
             return submit(
                     lane,

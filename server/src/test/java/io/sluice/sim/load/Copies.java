@@ -71,6 +71,7 @@ final class Copies implements ShardSearcher, LocalCopies {
 
     @Override
     public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
+        if (fetch.hits().isEmpty()) return CompletableFuture.completedFuture(List.of());
         return cheap.submit(
                 Workload.FETCH, () -> fetch.hits().stream().map(_ -> SOURCE).toList());
     }
