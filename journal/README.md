@@ -126,12 +126,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A node with an older mapping showed buckets as those of an unmapped field](bugs/buckets-shown-by-old-mapping.md)
 - [A bulk went on after a 429](bugs/bulk-after-a-429.md)
 - [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
+- [The manual understated how long changes made during a merge delay a checkpoint](bugs/carry-over-delays-checkpoint.md)
+- [Writes that added a field failed for as long as one node could not write the catalog](bugs/catalog-fails-for-one-node.md)
 - [A second list of synonyms lost an entry that the first one touched](bugs/chained-synonyms-lost-entry.md)
 - [With two `synonym_graph` filters at indexing, `match` missed its own text](bugs/chained-synonyms-match-misses.md)
 - [A second `synonym_graph` filter read its rules without the first](bugs/chained-synonyms.md)
 - [Two searches could spoil each other's look-up of an id](bugs/checked-ids-race.md)
 - [Checked merges of a wide index ended a node](bugs/checked-merge-ends-node.md)
 - [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
+- [A failover onto a node that could not claim shards freed one every 8 s](bugs/claims-wait-for-a-trial-each.md)
 - [A cluster on a copy of a bucket called the original's nodes](bugs/clone-calls-original.md)
 - [A clone of a machine answered beside its original](bugs/clone-skips-the-lease.md)
 - [A scroll or point in time went on reading a closed index](bugs/closed-index-read-by-view.md)
@@ -155,14 +158,19 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`_delete_by_query` answers 409 after it has deleted documents](bugs/delete-by-query-409.md)
 - [A `_delete_by_query` that was held up deleted documents written since it began](bugs/delete-by-query-chose-late.md)
 - [`_delete_by_query` deleted 13 documents where a search showed 5](bugs/delete-by-query-drops-boost.md)
+- [A planned move failed a `_delete_by_query`](bugs/delete-by-query-failed-in-a-move.md)
 - [`_delete_by_query` deleted documents that did not match](bugs/delete-by-query-grows.md)
 - [A page of `_delete_by_query` landed after its alias had changed](bugs/delete-by-query-last-page.md)
 - [A `_delete_by_query` deleted documents written just after it began](bugs/delete-by-query-near-its-start.md)
 - [A page of `_delete_by_query` ignored an alias that had been added to exclude its index](bugs/delete-by-query-new-exclusion.md)
 - [`_delete_by_query` emptied the index that its alias had left](bugs/delete-by-query-old-alias.md)
+- [A `_delete_by_query` spared a document that a search had shown](bugs/delete-by-query-spared-shown.md)
 - [A `_delete_by_query` with many clauses on doc values could never finish](bugs/delete-by-query-thrashes.md)
+- [A `_delete_by_query` that failed midway had no `error`](bugs/delete-by-query-without-error.md)
 - [With no controller, deleting one index stopped the writes of all others](bugs/deletion-without-a-controller.md)
 - [One document on an n-gram field ended its primary](bugs/document-ends-every-node.md)
+- [A dropped node exited if it returned while the others lacked the coordinator](bugs/dropped-node-exits.md)
+- [A dropped node cannot return while the coordinator is down (open)](bugs/dropped-node-needs-coordinator.md)
 - [The side that a partition had dropped used an old alias](bugs/dropped-side-returns.md)
 - [A point in time that had ended stopped cleanup for its whole keep-alive](bugs/ended-view-stops-cleanup.md)
 - [A query of only exclusions matched nothing when two of them were equal](bugs/equal-exclusions-match-nothing.md)
@@ -186,12 +194,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)
 - [A get through an alias got a 404 after five redirects](bugs/get-404-after-redirects.md)
 - [Gets with `stored_fields` ended a node](bugs/get-stored-fields-ends-node.md)
+- [On a busy store, one refused replica slowed its writer without end](bugs/giving-way-without-end.md)
 - [The rest of a gzip input was dropped in silence](bugs/gzip-silent-end.md)
 - [Nodes without the coordinator kept the restarted rest from electing a controller](bugs/half-the-nodes-block-restart.md)
 - [A drain was forgotten when a partition healed](bugs/heal-forgets-orders.md)
 - [Health stayed green with no controller, and a cut-off node stayed ready](bugs/health-and-readiness-without-a-controller.md)
 - [The high-level Java client's multi-gets found nothing, and its creates were refused](bugs/high-level-client-stand-ins.md)
 - [Highlighting a phrase ran on after the timeout](bugs/highlight-outlives-timeout.md)
+- [One text with many words under a prefix failed a highlighted search](bugs/highlighted-prefix-too-many-clauses.md)
 - [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)
 - [A restore kept a setting that it was told to ignore](bugs/ignored-setting-needs-prefix.md)
 - [A text missed itself if it was indexed through a graph](bugs/indexed-synonyms-phrase.md)
@@ -204,6 +214,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A slot that was never lost got the marker of a lost one](bugs/late-marker-of-a-stored-slot.md)
 - [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
 - [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
+- [One-word searches of all fields in a wide index ended a node](bugs/lent-dictionaries-end-node.md)
 - [`load` doubled, overwrote or revived an item after it had skipped a line for its id](bugs/load-after-a-skipped-line.md)
 - [`load` could not be run again through an alias of two indices](bugs/load-again-through-alias.md)
 - [Behind a balancer, a try that `load` had given up overwrote a later line](bugs/load-behind-balancer.md)
@@ -253,11 +264,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One node without the coordinator kept the restarted majority from starting](bugs/one-node-blocks-restart.md)
 - [One throttled replica all but stopped its writer](bugs/one-replica-stalls-writer.md)
 - [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
+- [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)
 - [Moves and drains were forgotten in a restart of the whole cluster](bugs/orders-forgotten-in-a-restart.md)
+- [Searching a text "as it was indexed" gave wrong hits](bugs/own-words-wrong-hits.md)
 - [One unreadable owner record stopped the searches of a writer's other shards](bugs/owner-read-stops-searches.md)
+- [A page of another segment passed the checks of stored fields](bugs/page-of-another-segment.md)
 - [A search that allowed partial results got a 503 when its terms came late](bugs/partial-search-late-terms.md)
 - [A search that allowed partial results waited 30 s and then gave no part](bugs/partial-search-waits-for-silent-node.md)
 - [A right password with a NUL byte appended was accepted](bugs/password-with-a-zero.md)
+- [Facets with prefixes or fuzzy words were refused for memory that they never took](bugs/pattern-filters-refused.md)
 - [`\G` in a pattern matched at every place](bugs/pattern-last-match-anchor.md)
 - [A paused cluster woke and served beside its successor](bugs/paused-cluster-wakes.md)
 - [A phrase ran on after its timeout, and took every search thread](bugs/phrase-outlives-timeout.md)
@@ -290,6 +305,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A retry that was held up for ten minutes could apply twice](bugs/retry-held-for-ten-minutes.md)
 - [A side for which the roll failed answered by an old alias](bugs/roll-fails-on-one-side.md)
 - [The whole cluster depended on one key](bugs/roll-has-one-key.md)
+- [A change of the roll that had lost could undo the one that had won (partly open)](bugs/roll-loser-comes-back.md)
+- [With no controller, reads of the roll starved the replicas under a low cap](bugs/roll-reads-starve-replicas.md)
 - [Rot in terms or doc values could outlive its disk](bugs/rot-became-permanent.md)
 - [Rot under a running node was searched](bugs/rot-reaches-search.md)
 - [A chain of token filters ended a node, or never ended](bugs/runaway-analysis.md)

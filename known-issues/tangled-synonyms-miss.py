@@ -1,4 +1,4 @@
-"""A query can miss a document that has its words, if synonyms of several words are added at indexing, or `unique` or `shingle` follows them.
+"""A query can miss a document that has its words, if synonyms of several words are added at indexing, or `stop`, `unique` or `shingle` follows them.
 
 CONTROL=1 adds them only to the query, in its last filter.
 """
@@ -30,6 +30,7 @@ CASES = {
         phrase("york tv"),
     ),
     "cross_fields": (["same", "unique"], ["same", "unique"], "big apple tv", ACROSS),
+    "stop": (["stop"], ["plain", "stop"], "tv in new york", phrase("tv in new york")),
     "unique": (["unique"], ["same", "unique"], "new york tv", phrase("new york tv")),
     "shingle": (["shingle"], ["same", "shingle"], "new york tv", phrase("new york tv")),
 }
@@ -38,7 +39,10 @@ with Cluster("--nodes", 1, *QUICK) as c:
     missed = []
     for n, (name, (indexing, searching, text, query)) in enumerate(CASES.items()):
         analysis = {
-            "filter": {"same": {"type": "synonym_graph", "synonyms": RULES}},
+            "filter": {
+                "same": {"type": "synonym_graph", "synonyms": RULES},
+                "plain": {"type": "synonym", "synonyms": RULES},
+            },
             "analyzer": {
                 "default": {
                     "tokenizer": "standard",

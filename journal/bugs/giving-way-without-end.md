@@ -10,4 +10,6 @@
 
 **Cost.** Writes are still slow during those 15 s, and recover over the next 30: in three spans of 15 s they ran at 1.4, 3.0 and 5.3 a second, against 8.7 before the fault. Under a cap so low that 15 s of giving way bring no proof, a copy may wait 105 s longer for one.
 
+Part of that drop may not be due to the replica. With one client, writes fell to a third within 45 s under the general refusals alone, and about as far with the replica refused too.
+
 **Test.** `ProofsTest.aCopyThatStaysWithoutAProofAsksItsWriterForRoomOnlyNowAndThen`.

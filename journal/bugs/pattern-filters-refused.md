@@ -10,7 +10,7 @@
 We measured what one takes: 1.3 KB in lean postings, and up to 5.7 KB in Lucene's. So the old claim was too low for large segments, and for a fuzzy word with over 16 terms.
 Each thread that helps with a count opens the filters too, unclaimed, so filters of over 4 MB are now left to one thread. We found that by reading, and could not make it end a node.
 
-**What remains.** A clause is claimed even if it is never opened, because an earlier one matched every document. So 100 filters of `w*` over 400 fields with 15 such terms each get a 413 on 1 GB, which 0.2.0 answered if the first field always matched.
+**What remains.** A clause is claimed even if it is never opened, because an earlier one matched every document. So 100 filters of `w*` over 400 fields with 15 such terms each get a 413 on 1 GB, which 0.2.0 answered if the first field always matched (`known-issues/unopened-filters-refused.py`).
 The set in which Lucene gathers a pattern's other terms, up to a bit for each document, is not claimed.
 
 **Cost.** From the ninth pattern in a search's filters on, each distinct one finds its terms twice.
