@@ -138,6 +138,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A cluster on a copy of a bucket called the original's nodes](bugs/clone-calls-original.md)
 - [A clone of a machine answered beside its original](bugs/clone-skips-the-lease.md)
 - [A scroll or point in time went on reading a closed index](bugs/closed-index-read-by-view.md)
+- [Segments that were closed stayed in the heap, and ended a small node](bugs/closed-segments-end-node.md)
 - [`export` and `load` waited for ever on a connection that fell silent inside an answer](bugs/command-waits-for-half-an-answer.md)
 - [`status` and the other commands failed or stood with one node hung](bugs/commands-and-a-hung-node.md)
 - [Two controllers stayed in office when one could not write its beat](bugs/controller-that-cannot-beat.md)
@@ -190,6 +191,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A long filter under a `terms` aggregation got a 413, which 0.2.0 answered](bugs/filter-under-terms-refused.md)
 - [The first segments of many wide shards filled the heap](bugs/first-segments-end-node.md)
 - [A frozen side that had been dropped took the roll back](bugs/frozen-side-retakes-roll.md)
+- [One full replica node made primaries rewrite their shards without end](bugs/full-replica-merges-without-end.md)
 - [Four fuzzy words could not be highlighted on a wide index](bugs/fuzzy-highlight-refused.md)
 - [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)
 - [A get through an alias got a 404 after five redirects](bugs/get-404-after-redirects.md)

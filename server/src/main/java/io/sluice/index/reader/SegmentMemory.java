@@ -62,6 +62,10 @@ public final class SegmentMemory {
             return Collections.max(List.of(SegmentMemory.this.pressure(), ofCopies));
         }
 
+        public boolean isNodeFull() {
+            return SegmentMemory.this.pressure() == Crowding.FULL;
+        }
+
         /** It leads to merges, and holds no writes back: those never wait for a replica. */
         public void onCopiesCrowding(Crowding worst) {
             ofCopies = worst;
@@ -70,8 +74,7 @@ public final class SegmentMemory {
         /** Throws a 429 if there is none for a segment that may get that many fields. */
         public void requireRoomToWrite(int fields) {
             boolean slight = own.get() < SLIGHT_BYTES && (long) fields * BYTES_FOR_A_FIELD < SLIGHT_BYTES;
-            if (!slight && SegmentMemory.this.pressure() == Crowding.FULL)
-                throw SluiceException.rejected(described("writes wait for merges"));
+            if (!slight && isNodeFull()) throw SluiceException.rejected(described("writes wait for merges"));
         }
 
         /**

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.lucene.index.FilterMergePolicy;
 import org.apache.lucene.index.MergePolicy;
@@ -19,14 +20,16 @@ import org.jspecify.annotations.Nullable;
 final class CrowdingMergePolicy extends FilterMergePolicy {
     /** Cheap enough to merge again after every other flush. */
     private static final long SMALL_BYTES = 4 << 20;
-    /** Worth merging only because writes are waiting. */
+    /** Worth merging only while writes wait, which also keeps it from being done at every flush. */
     private static final long MIDDLING_BYTES = 256 << 20;
 
     private final Supplier<Crowding> pressure;
+    private final BooleanSupplier writesWait;
 
-    CrowdingMergePolicy(MergePolicy others, Supplier<Crowding> pressure) {
+    CrowdingMergePolicy(MergePolicy others, Supplier<Crowding> pressure, BooleanSupplier writesWait) {
         super(others);
         this.pressure = pressure;
+        this.writesWait = writesWait;
     }
 
     @Override
@@ -40,7 +43,8 @@ final class CrowdingMergePolicy extends FilterMergePolicy {
         if (planned != null) planned.merges.forEach(merge -> taken.addAll(merge.segments));
         boolean full = now == Crowding.FULL;
         List<SegmentCommitInfo> chosen = below(SMALL_BYTES, segments, taken);
-        if (full && chosen.size() < 2 && taken.isEmpty()) chosen = below(MIDDLING_BYTES, segments, taken);
+        if (writesWait.getAsBoolean() && chosen.size() < 2 && taken.isEmpty())
+            chosen = below(MIDDLING_BYTES, segments, taken);
         if (chosen.size() < (full ? 2 : 3)) return planned;
         MergeSpecification all = planned != null ? planned : new MergeSpecification();
         all.add(new OneMerge(chosen));

@@ -48,7 +48,8 @@ final class GuardedWriter implements Closeable {
                                 new ShardMergePolicy(home.maxSegmentBytes(), this::docsInShard),
                                 home.maxSegmentBytes(),
                                 () -> loading),
-                        home.cores().memory()::pressure),
+                        home.cores().memory()::pressure,
+                        home.cores().memory()::isNodeFull),
                 amender);
         this.writer = new Writer(configure(analyzer, amender));
     }

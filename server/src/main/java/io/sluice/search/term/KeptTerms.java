@@ -2,9 +2,7 @@ package io.sluice.search.term;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Scheduler;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,11 +40,10 @@ public final class KeptTerms {
     private final Cache<CacheKey, Map<String, Integer>> leastNorms =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
-    /** Each holds its checkpoint's deletes and amendments, so an idle one must go. */
+    /** Each holds its checkpoint's segments, which nothing counts once they are closed. */
     private final Cache<Integer, ShardFields> latest = Caffeine.newBuilder()
             .executor(Runnable::run)
-            .scheduler(Scheduler.systemScheduler())
-            .expireAfterWrite(Duration.ofSeconds(10))
+            .weakValues()
             .maximumSize(MAX_SHARDS)
             .build();
 

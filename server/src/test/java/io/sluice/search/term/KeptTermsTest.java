@@ -1,0 +1,36 @@
+package io.sluice.search.term;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.junit.jupiter.api.Test;
+
+class KeptTermsTest {
+    private final KeptTerms kept = new KeptTerms(1 << 20);
+
+    @Test
+    void aClosedCheckpointIsNotKeptInTheHeap() throws IOException {
+        WeakReference<DirectoryReader> checkpoint = searchedAndClosed();
+        for (int i = 0; i < 3 && !checkpoint.refersTo(null); i++) System.gc();
+        assertThat(checkpoint.refersTo(null)).isTrue();
+    }
+
+    private WeakReference<DirectoryReader> searchedAndClosed() throws IOException {
+        try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig())) {
+            writer.addDocument(List.of(new StringField("colour", "red", Field.Store.NO)));
+            try (DirectoryReader shard = DirectoryReader.open(writer)) {
+                kept.lexicon(shard, 0).find(new Term("colour", "red"));
+                return new WeakReference<>(shard);
+            }
+        }
+    }
+}
