@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * A phrase whose last word is unfinished. That word stands for the first terms that start with it, in the order of
  * terms, so the answer does not depend on how the shard is split into segments.
  */
-final class PhrasePrefixQuery extends Query {
+public final class PhrasePrefixQuery extends Query {
     private final MultiPhraseQuery phrase;
     private final int maxExpansions;
 

@@ -102,6 +102,7 @@ class SearchMemoryTest {
             {'prefix':{'body':'common'}} | 16
             {'fuzzy':{'title':'oak'}} | 16
             {'fuzzy':{'body':'common1'}} | 20
+            {'match_phrase_prefix':{'body':'common1 comm'}} | 20
             """)
     void soAreThoseThatStandForSeveralTerms(String filter, int terms, @TempDir Path root) throws IOException {
         // One segment, large enough for Lucene's own postings.

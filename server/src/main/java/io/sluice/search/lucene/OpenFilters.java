@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.codec.postings.SizedPostingsFormat;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.query.CompiledQuery;
+import io.sluice.query.PhrasePrefixQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -79,6 +80,11 @@ final class OpenFilters {
             @Override
             public void consumeTermsMatching(Query clause, String field, Supplier<ByteRunAutomaton> terms) {
                 clauses.add(clause);
+            }
+
+            @Override
+            public void visitLeaf(Query clause) {
+                if (clause instanceof PhrasePrefixQuery) clauses.add(clause);
             }
 
             @Override
