@@ -128,6 +128,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
 - [The manual understated how long changes made during a merge delay a checkpoint](bugs/carry-over-delays-checkpoint.md)
 - [Writes that added a field failed for as long as one node could not write the catalog](bugs/catalog-fails-for-one-node.md)
+- [A node that cannot write the catalog stays primary if the one peer that it asks cannot either (open)](bugs/catalog-trial-asks-one-peer.md)
 - [A second list of synonyms lost an entry that the first one touched](bugs/chained-synonyms-lost-entry.md)
 - [With two `synonym_graph` filters at indexing, `match` missed its own text](bugs/chained-synonyms-match-misses.md)
 - [A second `synonym_graph` filter read its rules without the first](bugs/chained-synonyms.md)
@@ -268,6 +269,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
 - [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)
 - [Moves and drains were forgotten in a restart of the whole cluster](bugs/orders-forgotten-in-a-restart.md)
+- [Searching a text as it was indexed uses up clauses, and is not highlighted (open)](bugs/own-words-use-up-clauses.md)
 - [Searching a text "as it was indexed" gave wrong hits](bugs/own-words-wrong-hits.md)
 - [One unreadable owner record stopped the searches of a writer's other shards](bugs/owner-read-stops-searches.md)
 - [A page of another segment passed the checks of stored fields](bugs/page-of-another-segment.md)
@@ -277,6 +279,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Facets with prefixes or fuzzy words were refused for memory that they never took](bugs/pattern-filters-refused.md)
 - [`\G` in a pattern matched at every place](bugs/pattern-last-match-anchor.md)
 - [A paused cluster woke and served beside its successor](bugs/paused-cluster-wakes.md)
+- [A drain that waited in a paused node undoes its own end (open)](bugs/paused-drain-undoes-its-end.md)
 - [A phrase ran on after its timeout, and took every search thread](bugs/phrase-outlives-timeout.md)
 - [Connections that sent probes and read nothing ended a node](bugs/pipelined-requests.md)
 - [The aggregations of a point in time followed the newest mapping](bugs/point-in-time-aggregations-new-mapping.md)
@@ -345,6 +348,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Settings were stored with other text than was accepted](bugs/stored-settings-differ.md)
 - [Two copies that could not be loaded held up every drain](bugs/stuck-moves-blocked-drains.md)
 - [One shard whose upload kept failing stopped every index on its writer](bugs/stuck-upload-stopped-its-writer.md)
+- [A write that fails everywhere keeps a node's own failing log from being tried (open)](bugs/stuck-write-hides-failing-log.md)
 - [A bucket with versioning suspended kept a marker for every deleted object](bugs/suspended-versioning-keeps-markers.md)
 - [An alias swap failed an item because another index had its id](bugs/swap-fails-item-with-shared-id.md)
 - [Each word with two equal forms doubled the lookup of a synonym](bugs/synonym-lookup-doubles.md)
@@ -365,6 +369,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Health said nothing of a definition that did not compile](bugs/uncompilable-definition-unreported.md)
 - [Analysis that yields little stopped a shard for minutes](bugs/uncounted-analysis-stalls-writes.md)
 - [Unfinished TLS handshakes had no limit](bugs/unfinished-handshakes.md)
+- [Filters with `match_phrase_prefix` ended a node](bugs/unfinished-phrase-filters-end-node.md)
 - [Four differences from OpenSearch were meant, but not listed](bugs/unlisted-differences.md)
 - [A copy that could not open its folder stopped its writer's cleanup](bugs/unopened-copy-stops-cleanup.md)
 - [A 414 or 431 had no error body](bugs/unreadable-request-empty-error.md)
