@@ -17,8 +17,9 @@ Each takes for granted what another shows. Every rule has a `BREAK_` variant tha
 | `copies.pml` | Proofs and their age, hints, the lists of copies and leavers, the floor, a refresh, a restart | 1 copy, 2 writers, 2 checkpoints | 1.3 million | 10 |
 | `barrier.pml` | A close, block or alias change against writes on their way and a failover | 3 primaries in turn | 8,477 | 6 |
 | `cleanup.pml` | The pack floor, `settled`, orphans by term, released and deposed writers, the janitor | 3 terms, 4 checkpoints, 1 copy | 2.1 million | 9 |
+| `roll.pml` | The roll's three keys as one register | 2 writers, 1 reader, 4 ballots | 690,096 | 4 |
 
-Not modelled: liveness, tombstones, merges fetched ahead, multipart uploads, the grace period, clocks that disagree, gets, local disks, the controller and its roll. No model has two shards in one pack. Nothing checks that the code matches the models, or that the five compose; the simulation is there for both.
+Not modelled: liveness, tombstones, merges fetched ahead, multipart uploads, the grace period, clocks that disagree, gets, local disks, the controller and its lease. No model has two shards in one pack. Nothing checks that the code matches the models, or that the five compose; the simulation is there for both.
 
 ## What did not fit
 

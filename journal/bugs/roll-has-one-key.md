@@ -8,15 +8,19 @@
 
 **Fix.** The roll is kept under three keys with unlike names, and is what two of them hold (`StoredRoll`). Reads of the catalog [no longer stand in for it](roll-fails-on-one-side.md).
 
+The first rules for the three keys [were not sound](roll-loser-comes-back.md).
+
+**What remains.** While two keys cannot be read, searches are refused, as in an outage of the store. While two cannot be written, a partition can still leave two controllers, and a restart still slows refreshes. No answer is wrong.
+
+No rule over these keys is safe and does better. A key can fail for one node and work for another, so the keys that suffice for a read must overlap with those that suffice for a write.
+
 | Also considered | Against it |
 |---|---|
-| Two keys, of which either is enough | A writer and a reader can each miss a different one |
-| Paxos over the three keys | Twice the writes, and hundreds of nodes that undo one mark would keep outbidding each other |
+| One key is enough to read | A node that reads only that key cannot tell a quiet cluster from one that has dropped it through the other two. It would [answer by an old alias](roll-fails-on-one-side.md), unless each write needed all three, and then one failing key would stop those |
+| One key is enough to write | Each read would need all three, so one unreadable key would stop all searches |
+| Five keys | The same happens when three fail, and a read takes half as many requests again |
+| A controller that cannot write leaves office if it hears under half of the roll's nodes | If those nodes have died, nobody fails their shards over |
 
-The first version took two keys of three for a win. A test of rival changes then showed a reader that met the winner and the loser on one key each, while the third was slow, and put the loser in place. A change now also needs the third key to show no rival.
+**Cost.** A read of the roll is two requests, where it was one. That is one read a second for an idle cluster, and two a second for each node while there is no controller.
 
-**What remains.** That can [still happen](roll-loser-comes-back.md) between two controllers. While two keys cannot be read, searches are refused, as in an outage of the store. While two cannot be written, a partition can still leave two controllers, and a restart still slows refreshes.
-
-**Cost.** A read of the roll is two requests and a write four, where each was one. That is one read a second for an idle cluster, and two a second for each node while there is no controller. While a key fails, a write of the roll takes 250 ms longer.
-
-**Test.** `StoredRollTest`. `RollCallTest`: `oneSideOfAPartitionStaysInOfficeWhileAKeyFails`, `aControllerWhoseLeaseHasLapsedRegainsItWhileAKeyFails`, `aRestartedNodeIsNamedWhileAKeyFails`. The two cases that end in `WhileTwoKeysTakeNoWrites` assert what remains.
+**Test.** `StoredRollTest`. `RollCallTest`: `oneSideOfAPartitionStaysInOfficeWhileAKeyFails`, `aControllerWhoseLeaseHasLapsedRegainsItWhileAKeyFails`, `aRestartedNodeIsNamedWhileAKeyFails`. The three cases with `WhileTwoKeys` in their names assert what remains.

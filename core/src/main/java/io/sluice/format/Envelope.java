@@ -21,7 +21,7 @@ public enum Envelope {
     SNAPSHOT('S'),
     PINS('P'),
     BORROWED('R'),
-    ROLL('N'),
+    ROLL('V'),
     LOG_LENGTHS('W');
 
     private static final int HEADER_BYTES = 4;

@@ -1,11 +1,9 @@
 package io.sluice.format;
 
-import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,27 +20,33 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
     /** A node. Its incarnation is the run of its process that answers the controller, or 0 if none does. */
     public record Entry(String name, String address, boolean alive, long incarnation) {}
 
-    /**
-     * What one of its keys holds. A missing or damaged copy has no roll.
-     *
-     * @param revision rises with each change but that of the mark
-     */
-    public record Version(
-            long serial, long revision, @Nullable Roll roll) {
-        public static final Version NONE = new Version(0, 0, null);
+    /** What was proposed in a ballot. It has no roll if the bucket had none. */
+    public record Version(long ballot, @Nullable Roll roll) {}
 
-        public byte[] encode() {
-            return Envelope.ROLL.wrap(out ->
-                    Objects.requireNonNull(roll).writeTo(out.fixedLong(serial).number(revision)));
+    /**
+     * What one of its keys holds.
+     *
+     * @param promised it accepts nothing from a lower ballot
+     * @param bidder a random number by which the node that was promised that ballot knows it, or 0 once the ballot is used
+     */
+    public record Vote(long promised, long bidder, Version accepted) {
+        /** That of a key which has never been written. */
+        public static final Vote BLANK = accepting(new Version(0, null));
+
+        public static Vote accepting(Version version) {
+            return new Vote(version.ballot(), 0, version);
         }
 
-        public static Version decode(byte[] bytes) {
-            try {
-                Decoder in = Envelope.ROLL.unwrap(bytes);
-                return new Version(in.fixedLong(), in.number(), readFrom(in));
-            } catch (CorruptDataException _) {
-                return NONE;
-            }
+        public byte[] encode() {
+            return Envelope.ROLL.wrap(out -> out.number(promised)
+                    .fixedLong(bidder)
+                    .number(accepted.ballot())
+                    .optional(accepted.roll(), Roll::writeTo));
+        }
+
+        public static Vote decode(byte[] bytes) {
+            Decoder in = Envelope.ROLL.unwrap(bytes);
+            return new Vote(in.number(), in.fixedLong(), new Version(in.number(), in.optional(Roll::readFrom)));
         }
     }
 

@@ -1,49 +1,41 @@
 package io.sluice.roll;
 
-import io.sluice.blob.BlobStore;
+import static io.sluice.roll.Quorum.MAJORITY;
+import static io.sluice.roll.Quorum.SLOW_MILLIS;
+import static io.sluice.roll.Quorum.answers;
+
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import io.sluice.format.Roll;
 import io.sluice.format.Roll.Version;
+import io.sluice.format.Roll.Vote;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link Roll} in the bucket. All the nodes depend on it, so it is kept under three keys, any one of which may fail. Each
- * version has the next serial number, a key goes to the first that brings it a number, and the roll is the version that two keys
- * have. So a read sees every change that was won before it, and of two changes to one version only one wins. For fibers only.
+ * The {@link Roll} in the bucket. All the nodes depend on it, so it is kept under three keys, any one of which may fail. They
+ * act as one register with compare-and-set, in the manner of CASPaxos: a change is a {@link Round}, and the roll is the newest
+ * version that two keys have accepted. {@code model/roll.pml} checks the rules. For fibers only.
  */
 public final class StoredRoll {
     private static final Logger LOG = LoggerFactory.getLogger(StoredRoll.class);
 
-    private static final int MAJORITY = 2;
-
-    /** A key that takes longer is not waited for, if the others can do without it. */
-    private static final long SLOW_MILLIS = 250;
-
     /** On a store that refuses requests, a third read would only compete with the other two. */
     private static final long SLOW_WHEN_BUSY_MILLIS = 1_000;
 
-    private record Copy(String key, Version version, BlobStore.Condition unchanged, Moment sentAt) {
-        static Copy of(String key, BlobStore.Blob blob, Moment sentAt) {
-            return new Copy(key, Version.decode(blob.bytes()), new BlobStore.Condition.Matches(blob.etag()), sentAt);
-        }
-    }
+    /** An idle cluster needs only two keys, and would not notice that the third is damaged or gone. */
+    private static final int READS_PER_MENDING = 30;
 
     /** What a read found. */
     public static final class Found {
@@ -75,9 +67,10 @@ public final class StoredRoll {
     private List<String> preferred = Keys.ROLL;
 
     private final Set<String> failing = new HashSet<>();
+    private long readCount;
 
-    /** So that a change outranks this node's earlier ones that were left half made. */
-    private long lastRevision;
+    /** The highest promise that a bid has met. It may be under the key that reads leave out. */
+    private long outbidBy;
 
     public StoredRoll(Fibers fibers) {
         this.fibers = fibers;
@@ -91,21 +84,58 @@ public final class StoredRoll {
                 preferred = Stream.concat(agreeing.stream().map(Copy::key), Keys.ROLL.stream())
                         .distinct()
                         .toList();
-                return new Found(agreeing.getFirst().version(), agreeing);
+                Version agreed = agreeing.getFirst().vote().accepted();
+                if (++readCount % READS_PER_MENDING == 0) passOn(requests, agreed, copies);
+                return new Found(agreed, agreeing);
             }
-            Version newest = newest(copies);
-            // A change may be half made, and a later reader must not miss what this one acts on.
-            if (newest.roll() == null || spread(requests, newest, copies)) return new Found(newest, copies);
+            Version settled = settle(requests, copies);
+            if (settled != null) return new Found(settled, copies);
         }
     }
 
-    /** False if another node has changed it since. Readers may have seen this one even so. */
+    /** False if another node has changed it since, or is trying to. This change may take effect even so. */
     public boolean replace(Requests requests, Found found, Roll next) {
-        Version base = found.version;
-        boolean onlyMarks = next.equals(base.roll() == null ? null : base.roll().challenged(next.challenge()));
-        if (!onlyMarks) lastRevision = Math.max(lastRevision, base.revision()) + 1;
-        long revision = onlyMarks ? base.revision() : lastRevision;
-        return spread(requests, new Version(base.serial() + 1, revision, next), found.copies);
+        try (Round round = new Round(fibers, requests, found.copies, this::noteOutcome)) {
+            Version present = prepare(round, requests, found.copies);
+            if (present == null) return false;
+            if (Objects.equals(present.roll(), found.roll())) return round.offer(new Version(present.ballot(), next));
+            // That change may be half made, and would then stand in the way of every later try without ever being read.
+            round.offer(present);
+            return false;
+        }
+    }
+
+    /** A change may be half made, and a later reader must not miss what this one acts on. Null if another node came between. */
+    private @Nullable Version settle(Requests requests, List<Copy> copies) {
+        Vote furthest = furthest(copies);
+        Version newest = furthest.accepted();
+        if (newest.ballot() == 0) return newest;
+        if (furthest.promised() == newest.ballot()) return passOn(requests, newest, copies) ? newest : null;
+        try (Round round = new Round(fibers, requests, copies, this::noteOutcome)) {
+            Version present = prepare(round, requests, copies);
+            return present != null && round.offer(present) ? present : null;
+        }
+    }
+
+    private boolean passOn(Requests requests, Version version, List<Copy> known) {
+        try (Round round = new Round(fibers, requests, known, this::noteOutcome)) {
+            return round.offer(version);
+        }
+    }
+
+    /** The roll that a change must start from, under a new ballot that is this node's alone. Null if it was outbid. */
+    private @Nullable Version prepare(Round round, Requests requests, List<Copy> known) {
+        Vote seen = furthest(known);
+        long ballot = Math.max(seen.promised(), outbidBy) + 1;
+        // A round is under way. Hundreds of nodes may undo one mark, and none would finish if each outbid the last at
+        // once.
+        if (ballot > seen.accepted().ballot() + 1)
+            fibers.sleep(fibers.random().nextLong(slowMillis(requests), 2 * slowMillis(requests)));
+        List<Copy> promised = round.bid(ballot);
+        outbidBy = round.highestPromise();
+        return promised.isEmpty()
+                ? null
+                : new Version(ballot, furthest(promised).accepted().roll());
     }
 
     /** Two copies at least, and the third if those differ and it comes soon. */
@@ -115,12 +145,12 @@ public final class StoredRoll {
         List<String> keys = preferred;
         List<CompletableFuture<Copy>> reads = new ArrayList<>();
         try {
-            for (String key : keys.subList(0, MAJORITY)) reads.add(fibers.supply(() -> fetch(untilDone, key)));
-            fibers.waitFor(
-                    CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)),
-                    requests.areScarce() ? SLOW_WHEN_BUSY_MILLIS : SLOW_MILLIS);
-            if (agreeing(answers(reads)).isEmpty()) reads.add(fibers.supply(() -> fetch(untilDone, keys.getLast())));
-            while (answers(reads).size() < MAJORITY) awaitAnother(reads);
+            for (String key : keys.subList(0, MAJORITY))
+                reads.add(fibers.supply(() -> Copy.fetch(fibers, untilDone, key)));
+            fibers.waitFor(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)), slowMillis(requests));
+            if (agreeing(answers(reads)).isEmpty())
+                reads.add(fibers.supply(() -> Copy.fetch(fibers, untilDone, keys.getLast())));
+            Quorum.await(fibers, reads);
             if (agreeing(answers(reads)).isEmpty()) reads.forEach(read -> fibers.waitFor(read, SLOW_MILLIS));
             return answers(reads);
         } finally {
@@ -128,116 +158,29 @@ public final class StoredRoll {
         }
     }
 
-    private Copy fetch(Requests requests, String key) {
-        Moment firstSentAt = Moment.now(fibers);
-        Requests.Dated<BlobStore.Blob> read = requests.getDated(key);
-        return read == null
-                ? new Copy(key, Version.NONE, BlobStore.Condition.ABSENT, firstSentAt)
-                : Copy.of(key, read.value(), read.sentAt());
+    private static long slowMillis(Requests requests) {
+        return requests.areScarce() ? SLOW_WHEN_BUSY_MILLIS : SLOW_MILLIS;
     }
 
     /** Two copies of one roll, or none. */
     private static List<Copy> agreeing(List<Copy> copies) {
         for (Copy copy : copies) {
+            Version version = copy.vote().accepted();
             List<Copy> same = copies.stream()
-                    .filter(other -> other.version().equals(copy.version()))
+                    .filter(other -> other.vote().accepted().equals(version))
                     .toList();
-            if (same.size() >= MAJORITY && copy.version().roll() != null) return same;
+            if (same.size() >= MAJORITY && version.roll() != null) return same;
         }
         return List.of();
     }
 
-    /**
-     * Of copies that all differ. Two changes that have won a key each are settled by a further number. Either may have won the
-     * third key too, so it goes to the later revision: to undo that would bring back old names and orders, and to undo a mark is
-     * what its writer would have done next.
-     */
-    private static Version newest(List<Copy> copies) {
-        List<Version> versions = copies.stream()
-                .map(Copy::version)
-                .sorted(Comparator.comparingLong(Version::serial)
-                        .thenComparingLong(Version::revision)
-                        .reversed())
-                .toList();
-        Version first = versions.getFirst();
-        return first.serial() == versions.get(1).serial()
-                ? new Version(first.serial() + 1, first.revision(), first.roll())
-                : first;
+    private static Vote furthest(List<Copy> copies) {
+        return Copy.furthest(copies.stream().map(Copy::vote).toList());
     }
 
-    /** Whether two keys have come to have it, and the third has no rival: a reader that met that one may be putting it in place. */
-    private boolean spread(Requests requests, Version version, List<Copy> known) {
-        CompletableFuture<Boolean> won = new CompletableFuture<>();
-        CompletableFuture<Void> over = new CompletableFuture<>();
-        Requests untilOver = requests.onlyWhile(() -> !over.isDone());
-        Map<String, CompletableFuture<Boolean>> byKey = new LinkedHashMap<>();
-        for (String key : Keys.ROLL) {
-            Supplier<Copy> present = () -> known.stream()
-                    .filter(copy -> copy.key().equals(key))
-                    .findFirst()
-                    .orElseGet(() -> fetch(untilOver, key));
-            CompletableFuture<Boolean> vote =
-                    fibers.supply(() -> store(untilOver, present.get(), version, version.serial()));
-            byKey.put(key, vote);
-            // A loser's copy must not stay, or it could pass for the winner's when another key fails.
-            var _ = fibers.run(() -> {
-                if (!fibers.await(vote) && fibers.await(won))
-                    store(untilOver, fetch(untilOver, key), version, version.serial() + 1);
-            });
-        }
-        try {
-            List<Boolean> votes = count(List.copyOf(byKey.values()));
-            won.complete(Collections.frequency(votes, true) >= MAJORITY);
-            return !votes.contains(false);
-        } finally {
-            won.complete(false);
-            fibers.start(() -> {
-                fibers.sleep(SLOW_MILLIS);
-                over.complete(null);
-                if (won.join()) byKey.forEach(this::noteOutcome);
-            });
-        }
-    }
-
-    /** Two votes, and the third if it comes soon. */
-    private List<Boolean> count(List<CompletableFuture<Boolean>> votes) {
-        while (answers(votes).size() < MAJORITY) awaitAnother(votes);
-        votes.forEach(vote -> fibers.waitFor(vote, SLOW_MILLIS));
-        return answers(votes);
-    }
-
-    /** Replaces any copy with a serial number {@code below} that one, and says whether the key then has this version. */
-    private static boolean store(Requests requests, Copy known, Version version, long below) {
-        Copy present = known;
-        while (present.version().serial() < below && !present.version().equals(version)) {
-            if (!(requests.write(known.key(), version.encode(), present.unchanged())
-                    instanceof Requests.Outcome.Lost lost)) return true;
-            present = Copy.of(known.key(), lost.stored(), known.sentAt());
-        }
-        return present.version().equals(version);
-    }
-
-    private void noteOutcome(String key, CompletableFuture<Boolean> vote) {
-        if (vote.state() == Future.State.SUCCESS) failing.remove(key);
+    private void noteOutcome(String key, boolean keptUp) {
+        if (keptUp) failing.remove(key);
         else if (failing.add(key))
             LOG.warn("the store fails the key [{}] or is slow with it. The roll's two other copies stand in", key);
-    }
-
-    private static <T> List<T> answers(List<CompletableFuture<T>> requests) {
-        return requests.stream()
-                .filter(request -> request.state() == Future.State.SUCCESS)
-                .map(CompletableFuture::join)
-                .toList();
-    }
-
-    /** Throws once so many have failed that the rest are no majority. */
-    private <T> void awaitAnother(List<CompletableFuture<T>> requests) {
-        List<CompletableFuture<T>> failed = requests.stream()
-                .filter(CompletableFuture::isCompletedExceptionally)
-                .toList();
-        if (requests.size() - failed.size() < MAJORITY) fibers.await(failed.getFirst());
-        CompletableFuture<?>[] pending =
-                requests.stream().filter(request -> !request.isDone()).toArray(CompletableFuture<?>[]::new);
-        fibers.waitFor(CompletableFuture.anyOf(pending), Fibers.FOREVER);
     }
 }

@@ -109,8 +109,8 @@ final class RollCallTest {
     /** The newest copy, so that even a change that is half made shows. */
     private Roll stored() {
         return Keys.ROLL.stream()
-                .map(key -> Roll.Version.decode(objects.objects().get(key).bytes()))
-                .max(Comparator.comparingLong(Roll.Version::serial))
+                .map(key -> Roll.Vote.decode(objects.objects().get(key).bytes()).accepted())
+                .max(Comparator.comparingLong(Roll.Version::ballot))
                 .orElseThrow()
                 .roll();
     }
@@ -489,6 +489,25 @@ final class RollCallTest {
         assertThat(world.runUntil(named::isDone, 60_000)).isFalse();
         faults.unwritable = _ -> false;
         assertThat(world.runUntil(named::isDone, 15_000)).isTrue();
+    }
+
+    /** A known issue: its copies refuse searches meanwhile, though they have their proofs. */
+    @Test
+    void aNodeLosesItsNameWhileTwoKeysCannotBeRead() {
+        FakeView view = new FakeView("old");
+        view.accept(alone(OLD, 1, true).layout());
+        RollCall roll = open();
+        Standing standing = new Standing(roll.fibers(), view, OLD, () -> {});
+        roll.fibers().start(() -> roll.consult(standing));
+        world.every(200, () -> standing.onProbe(true, true, old.keeper().holdsRoll(1)));
+        world.runFor(1_000);
+        assertThat(standing.holdsItsName()).isTrue();
+
+        faults.refused = Keys.ROLL.subList(0, 2)::contains;
+        world.runFor(13_000);
+        assertThat(world.runUntil(standing::holdsItsName, 60_000)).isFalse();
+        faults.refused = _ -> false;
+        assertThat(world.runUntil(standing::holdsItsName, 3_000)).isTrue();
     }
 
     /** It has its coordinator, so nothing else would show the stranger's controller that it is at work. */

@@ -14,13 +14,17 @@ import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
 import io.sluice.sim.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The roll's three keys act as one that is replaced with {@code If-Match}. */
 final class StoredRollTest {
@@ -29,8 +33,12 @@ final class StoredRollTest {
     private final SimStore.Faults faults = new SimStore.Faults();
 
     private <T> CompletableFuture<T> start(BiFunction<StoredRoll, Requests, T> node) {
-        SimFibers fibers = new SimFibers(world);
-        SimStore store = new SimStore(world, objects, fibers, faults);
+        return start(new SimFibers(world), faults, node);
+    }
+
+    private <T> CompletableFuture<T> start(
+            SimFibers fibers, SimStore.Faults own, BiFunction<StoredRoll, Requests, T> node) {
+        SimStore store = new SimStore(world, objects, fibers, own);
         Requests requests = new Bucket(fibers, _ -> store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
         return fibers.supply(() -> node.apply(new StoredRoll(fibers), requests));
     }
@@ -72,14 +80,7 @@ final class StoredRollTest {
 
     @Test
     void aHalfMadeChangeThatWasReadStays() {
-        write(1);
-        faults.unwritable = key -> !key.equals(Keys.ROLL.getFirst());
-        var _ = start((stored, requests) -> {
-            long until = world.now() + 1_000;
-            return stored.replace(requests.onlyWhile(() -> world.now() < until), stored.read(requests), roll(2));
-        });
-        world.runFor(3_000);
-        assertThat(read()).as("two keys agree, so nothing need be written").isEqualTo(1);
+        leaveHalfMade(0);
         fail(2);
         assertThat(read()).isEqualTo(2);
         fail(0);
@@ -87,10 +88,35 @@ final class StoredRollTest {
     }
 
     @Test
+    void aHalfMadeChangeThatNoReadMeetsHoldsUpOnlyOneTry() {
+        leaveHalfMade(2);
+        faults.unwritable = Keys.ROLL.getFirst()::equals;
+        boolean won = run((stored, requests) -> stored.replace(requests, stored.read(requests), roll(3)));
+        assertThat(won).isFalse();
+        write(3);
+    }
+
+    /** Version 2 reaches only that key. */
+    private void leaveHalfMade(int reached) {
+        write(1);
+        faults.unwritable = key -> !key.equals(Keys.ROLL.get(reached)) && hasPromised(key);
+        var _ = start((stored, requests) -> {
+            long until = world.now() + 1_000;
+            return stored.replace(requests.onlyWhile(() -> world.now() < until), stored.read(requests), roll(2));
+        });
+        world.runFor(3_000);
+        assertThat(read()).as("two keys agree, so nothing need be written").isEqualTo(1);
+    }
+
+    private boolean hasPromised(String key) {
+        return Roll.Vote.decode(objects.objects().get(key).bytes()).bidder() != 0;
+    }
+
+    @Test
     void oneWholeCopyIsEnough() {
         write(7);
         objects.objects().remove(Keys.ROLL.get(0));
-        objects.objects().put(Keys.ROLL.get(1), new BlobStore.Blob(new byte[9], "damaged"));
+        damage(1);
         assertThat(read()).isEqualTo(7);
     }
 
@@ -133,12 +159,134 @@ final class StoredRollTest {
         assertThat(read()).isEqualTo(2);
     }
 
-    /** A known issue: it should read the winner's. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+    void aControllersChangeThatLostNeverUndoesAnothers(int losersKey, int readersMissingKey) {
+        race(roll(2), roll(3), losersKey);
+        fail(readersMissingKey);
+        assertThat(read()).isEqualTo(2);
+    }
+
+    /** Each change adds a name, so a roll spells out the changes that it descends from. */
     @Test
-    void aControllersChangeThatLostCanUndoAnothersIfEachMissesADifferentKey() {
-        race(roll(2), roll(3), 0);
+    void allNodesSeeOneHistoryWhileKeysFailDifferentlyForEach() {
+        int changes = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            world = new World(seed);
+            objects = new SimBucket();
+            List<Roll.Entry> history = new ArrayList<>();
+            List<CompletableFuture<Boolean>> nodes = new ArrayList<>();
+            for (int node = 0; node < 2 + seed % 3; node++) nodes.add(keepAddingNames(history, seed % 2 * 0.03));
+            world.runFor(90_000);
+            for (CompletableFuture<Boolean> node : nodes)
+                assertThat(node).as("seed %d", seed).isCompleted();
+            changes += history.size();
+        }
+        assertThat(changes).isGreaterThan(2_000);
+    }
+
+    /** For 30 s. {@code history} is the longest roll that any node has read or won. */
+    private CompletableFuture<Boolean> keepAddingNames(List<Roll.Entry> history, double faultRate) {
+        SimStore.Faults own = new SimStore.Faults();
+        own.rate = faultRate;
+        world.every(world.random().nextLong(100, 2_000), () -> {
+            own.refused = someKeys()::contains;
+            own.unwritable = someKeys()::contains;
+        });
+        SimFibers fibers = new SimFibers(world);
+        return start(fibers, own, (stored, requests) -> {
+            while (world.now() < 30_000) {
+                long until = world.now() + world.random().nextLong(3_000);
+                try {
+                    addName(stored, requests.onlyWhile(() -> world.now() < until), history);
+                } catch (CancellationException _) {
+                    // As if it had died halfway.
+                }
+                fibers.sleep(world.random().nextLong(300));
+            }
+            return true;
+        });
+    }
+
+    private List<String> someKeys() {
+        return Keys.ROLL.stream().filter(_ -> world.random().nextInt(5) == 0).toList();
+    }
+
+    private void addName(StoredRoll stored, Requests requests, List<Roll.Entry> history) {
+        int knownBefore = history.size();
+        StoredRoll.Found found = stored.read(requests);
+        List<Roll.Entry> names =
+                new ArrayList<>(found.roll() == null ? List.of() : found.roll().entries());
+        assertThat(names).hasSizeGreaterThanOrEqualTo(knownBefore);
+        extend(history, names);
+        names.add(new Roll.Entry("", "", true, world.random().nextLong()));
+        if (stored.replace(requests, found, new Roll(1, 1, names, 0, 0, Orders.NONE))) extend(history, names);
+    }
+
+    private static void extend(List<Roll.Entry> history, List<Roll.Entry> seen) {
+        int shared = Math.min(history.size(), seen.size());
+        assertThat(seen.subList(0, shared)).isEqualTo(history.subList(0, shared));
+        history.addAll(seen.subList(shared, seen.size()));
+    }
+
+    /** A mark that stays for 8 s lets a second cluster start. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hundredsOfNodesUndoAMarkWithoutOutbiddingEachOther(boolean aKeyFails) {
+        write(1);
+        if (aKeyFails) fail(0);
+        Set<Long> undone = new HashSet<>();
+        for (int node = 0; node < 300; node++) {
+            SimFibers fibers = new SimFibers(world);
+            var _ = start(fibers, faults, (stored, requests) -> {
+                for (fibers.sleep(world.random().nextLong(1_000)); undone.size() < 10; fibers.sleep(1_000)) {
+                    StoredRoll.Found found = stored.read(requests);
+                    if (found.roll().challenge() == 0) undone.add(found.roll().version());
+                    else stored.replace(requests, found, found.roll().challenged(0));
+                }
+                return true;
+            });
+        }
+        for (long version = 2; version <= 10; version++) {
+            Roll marked = roll(version).challenged(7);
+            world.runFor(2_000);
+            var _ = start((stored, requests) -> stored.replace(requests, stored.read(requests), marked));
+            assertThat(world.runUntil(() -> undone.contains(marked.version()), 3_000))
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+    void aDamagedOrMissingCopyIsReplacedThoughNothingChanges(int number, boolean missing) {
+        write(7);
+        String key = Keys.ROLL.get(number);
+        byte[] whole = objects.objects().remove(key).bytes();
+        if (!missing) damage(number);
+        CompletableFuture<?> reads = start((stored, requests) ->
+                Stream.generate(() -> stored.read(requests)).limit(30).toList());
+        world.runFor(10_000);
+        assertThat(reads).isCompleted();
+        assertThat(objects.objects())
+                .hasEntrySatisfying(key, blob -> assertThat(blob.bytes()).isEqualTo(whole));
+    }
+
+    @Test
+    void aDamagedCopyDoesNotHelpAnOldOneToAMajority() {
+        write(1);
+        fail(0);
+        write(2);
+        damage(1);
         fail(2);
-        assertThat(read()).isEqualTo(3);
+        CompletableFuture<StoredRoll.Found> found = start(StoredRoll::read);
+        world.runFor(5_000);
+        faults.refused = _ -> false;
+        assertThat(world.runUntil(found::isDone, 3_000)).isTrue();
+        assertThat(found.join().roll().version()).isEqualTo(2);
+    }
+
+    private void damage(int key) {
+        objects.objects().put(Keys.ROLL.get(key), new BlobStore.Blob(new byte[9], "damaged"));
     }
 
     /** Two changes to one version, of which the loser reaches only one key, and the winner only the others. */

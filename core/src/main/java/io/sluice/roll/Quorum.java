@@ -1,0 +1,36 @@
+package io.sluice.roll;
+
+import io.sluice.runtime.Fibers;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** Waits for enough of the roll's keys to answer. For fibers only. */
+final class Quorum {
+    static final int MAJORITY = 2;
+
+    /** A key that takes longer is not waited for, if the others can do without it. */
+    static final long SLOW_MILLIS = 250;
+
+    private Quorum() {}
+
+    static List<Copy> answers(List<CompletableFuture<Copy>> requests) {
+        return requests.stream()
+                .filter(request -> request.state() == Future.State.SUCCESS)
+                .map(CompletableFuture::join)
+                .toList();
+    }
+
+    /** Throws once so many have failed that the rest are no majority. */
+    static void await(Fibers fibers, List<CompletableFuture<Copy>> requests) {
+        while (answers(requests).size() < MAJORITY) {
+            List<CompletableFuture<Copy>> failed = requests.stream()
+                    .filter(CompletableFuture::isCompletedExceptionally)
+                    .toList();
+            if (requests.size() - failed.size() < MAJORITY) fibers.await(failed.getFirst());
+            CompletableFuture<?>[] pending =
+                    requests.stream().filter(request -> !request.isDone()).toArray(CompletableFuture<?>[]::new);
+            fibers.waitFor(CompletableFuture.anyOf(pending), Fibers.FOREVER);
+        }
+    }
+}

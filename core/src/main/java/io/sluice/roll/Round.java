@@ -1,0 +1,87 @@
+package io.sluice.roll;
+
+import static io.sluice.roll.Quorum.MAJORITY;
+import static io.sluice.roll.Quorum.SLOW_MILLIS;
+
+import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.format.Roll.Version;
+import io.sluice.format.Roll.Vote;
+import io.sluice.runtime.Fibers;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** The two steps of Paxos, with the roll's keys as acceptors. Each key takes them at its own pace. For fibers only. */
+final class Round implements AutoCloseable {
+    private final Fibers fibers;
+    private final Requests requests;
+    private final BiConsumer<String, Boolean> onKeptUp;
+    private final Map<String, CompletableFuture<Copy>> latest = new LinkedHashMap<>();
+    private boolean over;
+
+    /** {@code onKeptUp} is told in the end whether each key has answered. */
+    Round(Fibers fibers, Requests requests, List<Copy> known, BiConsumer<String, Boolean> onKeptUp) {
+        this.fibers = fibers;
+        this.requests = requests.onlyWhile(() -> !over);
+        this.onKeptUp = onKeptUp;
+        for (Copy copy : known) latest.put(copy.key(), CompletableFuture.completedFuture(copy));
+        for (String key : Keys.ROLL)
+            latest.computeIfAbsent(key, _ -> fibers.supply(() -> Copy.fetch(fibers, this.requests, key)));
+    }
+
+    /** The majority that has promised this node the ballot, or none. A key promises each once, so no two nodes get the same. */
+    List<Copy> bid(long ballot) {
+        long bidder = fibers.random().nextLong() | 1;
+        return ask(
+                vote -> vote.promised() < ballot ? new Vote(ballot, bidder, vote.accepted()) : vote,
+                vote -> vote.bidder() == bidder);
+    }
+
+    /** Whether a majority has accepted it. Any node may pass on a version that it has found under a key. */
+    boolean offer(Version version) {
+        return !ask(
+                        vote -> vote.promised() <= version.ballot() ? Vote.accepting(version) : vote,
+                        vote -> vote.accepted().equals(version))
+                .isEmpty();
+    }
+
+    /** Among the keys that have answered the last step. */
+    long highestPromise() {
+        return Quorum.answers(List.copyOf(latest.values())).stream()
+                .mapToLong(copy -> copy.vote().promised())
+                .reduce(0, Math::max);
+    }
+
+    /** The third key gets a little longer. */
+    @Override
+    public void close() {
+        fibers.start(() -> {
+            fibers.sleep(2 * SLOW_MILLIS);
+            over = true;
+            if (Quorum.answers(List.copyOf(latest.values())).size() >= MAJORITY)
+                latest.forEach((key, answer) -> onKeptUp.accept(key, answer.state() == Future.State.SUCCESS));
+        });
+    }
+
+    private List<Copy> ask(UnaryOperator<Vote> rule, Predicate<Vote> isYes) {
+        latest.replaceAll(
+                (_, before) -> fibers.supply(() -> fibers.await(before).update(fibers, requests, rule)));
+        List<CompletableFuture<Copy>> answers = List.copyOf(latest.values());
+        Quorum.await(fibers, answers);
+        if (majority(answers, isYes).isEmpty()) answers.forEach(answer -> fibers.waitFor(answer, SLOW_MILLIS));
+        return majority(answers, isYes);
+    }
+
+    private static List<Copy> majority(List<CompletableFuture<Copy>> answers, Predicate<Vote> isYes) {
+        List<Copy> ayes = Quorum.answers(answers).stream()
+                .filter(copy -> isYes.test(copy.vote()))
+                .toList();
+        return ayes.size() >= MAJORITY ? ayes : List.of();
+    }
+}
