@@ -17,7 +17,7 @@ A shorter limit on a call's age would have been simpler. But a slow link would t
 An independent test of this found two gaps. The sender kept the difference between two wall clocks, so a step of its own moved the deadline. It now keeps the difference from its monotonic clock.
 And a first call that was turned away for its time failed a request with no patience, such as `_stats`. Such a call is now repeated at once.
 
-**What it rests on.** The primary's clock is not set back meanwhile. And if the very first call to a node is the one that is held, the sender's clock is not ahead by about as much.
+**What it rests on.** The primary's clock has not been set back since its last reply. The first call to a node [was mended later](first-call-dated-by-a-guess.md).
 
 **Cost.** Eight bytes for each request and each reply.
 

@@ -48,7 +48,7 @@ final class Courier implements AutoCloseable {
 
     /**
      * By how much the wall clock of each node is ahead of this one's monotonic clock, at least, by its last reply. This one's wall
-     * clock may jump, so it serves only as the first guess. See {@link Postmark}.
+     * clock may be wrong or jump, so it is not used. See {@link Postmark}.
      */
     private final Map<String, Long> clocksAhead = new ConcurrentHashMap<>();
 
@@ -147,38 +147,36 @@ final class Courier implements AutoCloseable {
         private List<ShardReply> read(byte[] bytes) {
             Decoder in = new Decoder(bytes);
             List<ShardReply> replies = in.list(ShardReply::readFrom);
-            if (in.remaining() > 0) clocksAhead.put(node, in.fixedLong() - scheduler.millis());
+            clocksAhead.put(node, in.fixedLong() - scheduler.millis());
             return replies;
-        }
-
-        private long clockAhead() {
-            return clocksAhead.getOrDefault(node, scheduler.wallMillis() - scheduler.millis());
         }
 
         /** Such a call says nothing about its shards, so it is no attempt that could use up a request's patience. */
         private boolean wasMisdated(List<ShardReply> replies, long assumedAhead) {
             return replies.stream().allMatch(ShardReply.NotHere.class::isInstance)
-                    && Math.abs(clockAhead() - assumedAhead) > CLOCK_NOISE_MILLIS;
+                    && Math.abs(clocksAhead.getOrDefault(node, assumedAhead) - assumedAhead) > CLOCK_NOISE_MILLIS;
         }
 
         void start() {
-            long assumedAhead = clockAhead();
+            Long ahead = clocksAhead.get(node);
+            if (ahead == null) askTheTime();
+            else start(ahead);
+        }
+
+        /** A deadline that rests on a guess of the node's clock could be late by as much as its call is held up. */
+        private void askTheTime() {
+            var _ = post(List.of(), 0).whenComplete((_, failure) -> {
+                if (failure == null) resume(false);
+                else attempts.forEach(attempt -> settle(attempt, ShardReply.of(failure)));
+            });
+        }
+
+        private void start(long assumedAhead) {
             // Read before the time that is left, so that a pause between the two can only bring a deadline forward.
             long postmark = scheduler.millis() + assumedAhead;
-            byte[] request = new Encoder()
-                    .list(
-                            attempts,
-                            (attempt, out) -> attempt.envelope()
-                                    .wantedUntil(postmark + attempt.delivery().remainingMillis())
-                                    .writeTo(out))
-                    .fixedLong(postmark)
-                    .toBytes();
-            CompletableFuture<byte[]> call =
-                    transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));
-            var _ = call.thenApply(this::read).whenComplete((replies, failure) -> {
+            var _ = post(attempts, postmark).whenComplete((replies, failure) -> {
                 if (failure == null && !repeated && wasMisdated(replies, assumedAhead)) {
-                    repeated = true;
-                    start();
+                    resume(true);
                     return;
                 }
                 if (failure != null
@@ -189,10 +187,35 @@ final class Courier implements AutoCloseable {
                     settle(attempts.get(i), failure == null ? replies.get(i) : replyFor(attempts.get(i), failure));
                 }
             });
+        }
+
+        /** Some of its requests may have ended meanwhile, or gone to another node. */
+        private void resume(boolean afterMisdating) {
+            Call rest = new Call(node);
+            rest.repeated = afterMisdating;
+            for (Delivery.Attempt attempt : attempts) {
+                Delivery.Attempt wanted = attempt.delivery().resume(attempt);
+                if (wanted != null) rest.add(wanted);
+            }
+            if (!rest.attempts.isEmpty()) rest.start();
+        }
+
+        private CompletableFuture<List<ShardReply>> post(List<Delivery.Attempt> contents, long postmark) {
+            byte[] request = new Encoder()
+                    .list(
+                            contents,
+                            (attempt, out) -> attempt.envelope()
+                                    .wantedUntil(postmark + attempt.delivery().remainingMillis())
+                                    .writeTo(out))
+                    .fixedLong(postmark)
+                    .toBytes();
+            CompletableFuture<byte[]> call =
+                    transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));
             // A paused node never answers, so let go of the call once its requests were answered elsewhere.
             var _ = Delivery.all(
                             attempts.stream().map(Delivery.Attempt::delivery).toList())
                     .whenComplete((_, _) -> call.cancel(false));
+            return call.thenApply(this::read);
         }
     }
 }

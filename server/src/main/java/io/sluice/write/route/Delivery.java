@@ -139,12 +139,26 @@ final class Delivery {
                         this,
                         latest == null ? 0 : latest.number() + 1,
                         node,
-                        new Envelope(shard, inDoubt, age().leastMillis(), request));
+                        envelope());
                 return latest;
             }
         }
         giveUp();
         return null;
+    }
+
+    /** What to send for an attempt that had to wait, or null if it is no longer wanted. */
+    synchronized @Nullable Attempt resume(Attempt attempt) {
+        if (!isLatest(attempt)) return null;
+        return new Attempt(this, attempt.number(), attempt.node(), envelope());
+    }
+
+    private boolean isLatest(Attempt attempt) {
+        return !finished && latest != null && attempt.number() == latest.number();
+    }
+
+    private Envelope envelope() {
+        return new Envelope(shard, inDoubt, age().leastMillis(), request);
     }
 
     private Age age() {
@@ -165,7 +179,7 @@ final class Delivery {
     /** Takes an attempt's reply, and says whether to try again. */
     boolean settle(Attempt attempt, ShardReply answer) {
         synchronized (this) {
-            if (finished || latest == null || attempt.number() != latest.number()) return false;
+            if (!isLatest(attempt)) return false;
             awaitingReply = false;
             switch (answer) {
                 case ShardReply.Done _, ShardReply.Counted _ -> finished = true;

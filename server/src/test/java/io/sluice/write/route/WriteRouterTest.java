@@ -84,6 +84,11 @@ class WriteRouterTest {
     private final Map<String, Primaries> nodes = new HashMap<>();
     private final AtomicInteger repliesToLose = new AtomicInteger();
     private final AtomicInteger calls = new AtomicInteger();
+
+    /** Answers the calls that only ask a node for its time. */
+    private volatile Transport.Handler clock;
+
+    private final AtomicLong primariesAheadMillis = new AtomicLong();
     private long layouts;
     private WriteRouter router;
     private LuceneStorage storage;
@@ -103,6 +108,7 @@ class WriteRouterTest {
         public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
             if (!action.equals(Envelope.ACTION))
                 return Objects.requireNonNull(successorsHandlers.get(node)).handle(name, request);
+            if (new Decoder(request).list(Envelope::readFrom).isEmpty()) return clock.handle(name, request);
             calls.incrementAndGet();
             return Objects.requireNonNull(handlers.get(node))
                     .handle(name, request)
@@ -128,8 +134,9 @@ class WriteRouterTest {
                             new Schemas(catalog),
                             viewOf(name),
                             new Network(name),
-                            Scheduler.system(),
+                            withClock("wallMillis", () -> System.currentTimeMillis() + primariesAheadMillis.get()),
                             MemoryBudget.UNLIMITED));
+        clock = Objects.requireNonNull(handlers.get("a"));
         router = new WriteRouter(
                 catalog, viewOf("router"), new Network("router"), Scheduler.system(), MemoryBudget.UNLIMITED);
         storage = LuceneStorage.open(folder, resources, _ -> {});
@@ -496,6 +503,7 @@ class WriteRouterTest {
             outcomes.add(unfinished);
             return CompletableFuture.completedFuture(new Encoder()
                     .list(List.of(new ShardReply.Done(outcomes, 0)), ShardReply::writeTo)
+.fixedLong(System.currentTimeMillis())
                     .toBytes());
         });
         Operation large = index("x", "{'text':'" + "x".repeat(1 << 19) + "'}");
@@ -544,9 +552,7 @@ class WriteRouterTest {
         List<byte[]> held = new CopyOnWriteArrayList<>();
         handlers.put("a", (_, request) -> {
             held.add(request);
-            return CompletableFuture.completedFuture(new Encoder()
-                    .list(List.of(new ShardReply.Refused("full")), ShardReply::writeTo)
-                    .toBytes());
+            return CompletableFuture.failedFuture(SluiceException.rejected("full"));
         });
         send(index("x", "{}")).join();
         assertThat(new Decoder(elevenMinutesLater.apply(held.getFirst()).join()).list(ShardReply::readFrom))
@@ -559,37 +565,74 @@ class WriteRouterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 20_000, -20_000})
-    void aCallThatIsHeldUpUntilItsSenderHasGivenUpIsNotApplied(long senderClockStepMillis) {
-        AtomicLong step = new AtomicLong();
-        routeWithClock("wallMillis", () -> System.currentTimeMillis() + step.get());
-        Transport.Handler primaries = handlers.get("a");
-        // To the primary, the next call then looks as if it had been on its way for that long.
-        handlers.put(
-                "a",
-                (from, request) -> primaries.handle(from, request).thenApply(reply -> {
-                    int time = reply.length - Long.BYTES;
-                    return ByteBuffer.wrap(reply)
-                            .putLong(time, ByteBuffer.wrap(reply).getLong(time) - 33_000)
-                            .array();
-                }));
-        assertThat(send(index("x", "{'n':1}")).join()).containsExactly("CREATED v1 s0 t1");
+    @CsvSource({
+        "0, 0, false",
+        "60000, 0, false",
+        "-60000, 0, false",
+        "33000, 0, false",
+        "0, 20000, false",
+        "0, -20000, false",
+        "0, 0, true",
+        "60000, 0, true",
+        "-60000, 0, true",
+        "33000, 0, true",
+        "0, 20000, true"
+    })
+    void aCallThatIsHeldUpUntilItsSenderHasGivenUpIsNotApplied(long senderAheadMillis, long senderClockStepMillis, boolean first) {
+        AtomicLong ahead = new AtomicLong(senderAheadMillis);
+        routeWithClock("wallMillis", () -> System.currentTimeMillis() + ahead.get());
+        if (!first) assertThat(send(index("y", "{}")).join()).containsExactly("CREATED v1 s0 t1");
+        int earlier = first ? 0 : 1;
 
+        Transport.Handler primaries = handlers.get("a");
         List<byte[]> held = new CopyOnWriteArrayList<>();
         handlers.put("a", (_, request) -> {
             held.add(request);
-            return CompletableFuture.completedFuture(new Encoder()
-                    .list(List.of(new ShardReply.Refused("full")), ShardReply::writeTo)
-                    .toBytes());
+            return CompletableFuture.failedFuture(SluiceException.rejected("full"));
         });
-        step.set(senderClockStepMillis);
-        send(index("x", "{'n':2}")).join();
+        ahead.addAndGet(senderClockStepMillis);
+        send(index("x", "{'n':1}")).join();
+        primariesAheadMillis.set(33_000);
         assertThat(new Decoder(primaries.handle("router", held.getFirst()).join()).list(ShardReply::readFrom))
                 .containsExactly(new ShardReply.NotHere());
-        assertThat(link.records).hasSize(1);
+        assertThat(link.records).hasSize(earlier);
 
         handlers.put("a", primaries);
-        assertThat(send(index("x", "{'n':3}")).join()).containsExactly("UPDATED v2 s1 t1");
+        assertThat(send(index("x", "{'n':2}")).join()).containsExactly("CREATED v1 s" + earlier + " t1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-5_000, -60_000, 60_000, 3_600_000})
+    void aStepOfThePrimarysClockFailsNoImpatientRequest(long stepMillis) {
+        send(index("x", "{}")).join();
+        primariesAheadMillis.set(stepMillis);
+        assertThat(send(Refresh.NO, Duration.ZERO, index("x", "{}")).join())
+                .singleElement()
+                .isInstanceOf(Outcome.Written.class);
+    }
+
+    @Test
+    void aMisdatedCallIsNotRepeatedOnceItsWriteHasGoneToAnotherNode() throws Exception {
+        send(index("x", "{}")).join();
+        primariesAheadMillis.set(-60_000);
+        Transport.Handler primaries = handlers.get("a");
+        CompletableFuture<Void> replyArrives = new CompletableFuture<>();
+        AtomicInteger callsToOld = new AtomicInteger();
+        handlers.put("a", (from, request) -> {
+            callsToOld.incrementAndGet();
+            return primaries.handle(from, request).thenCombine(replyArrives, (reply, _) -> reply);
+        });
+        CompletableFuture<Void> reachedNew = new CompletableFuture<>();
+        handlers.put("b", (_, _) -> {
+            reachedNew.complete(null);
+            return new CompletableFuture<>();
+        });
+        var _ = send(index("y", "{}"));
+        await(() -> callsToOld.get() == 1);
+        assign("b");
+        reachedNew.get();
+        replyArrives.complete(null);
+        assertThat(callsToOld).hasValue(1);
     }
 
     @ParameterizedTest
@@ -676,13 +719,16 @@ class WriteRouterTest {
 
     /** Replaces the router with one that reads one of its two clocks from the supplier. */
     private void routeWithClock(String name, LongSupplier reading) {
-        Scheduler scheduler = (Scheduler) Proxy.newProxyInstance(
+        router.close();
+        router = new WriteRouter(catalog, views.getLast(), new Network("router"), withClock(name, reading), MemoryBudget.UNLIMITED);
+    }
+
+    private Scheduler withClock(String name, LongSupplier reading) {
+        return (Scheduler) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Scheduler.class},
                 (_, method, arguments) -> method.getName().equals(name)
                         ? (Object) reading.getAsLong()
                         : method.invoke(Scheduler.system(), arguments));
-        router.close();
-        router = new WriteRouter(catalog, views.getLast(), new Network("router"), scheduler, MemoryBudget.UNLIMITED);
     }
 }
