@@ -4,7 +4,6 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.launch.TestCluster;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -19,33 +18,79 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A node wakes to find requests that their clients may have given up long ago. */
 final class PausedRouterIT {
+    private static final String DELETION = "/items/_delete_by_query";
+    private static final String EVERYTHING = "{\"query\": {\"match_all\": {}}}";
+    private static final int MAX_PAUSES = 20;
+
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=2");
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void aDeletionThatWaitedOutAShortPauseSparesWhatWasWrittenMeanwhile() throws IOException {
+    void aDeletionThatWaitedOutAShortPauseSparesWhatWasWrittenMeanwhile() throws Exception {
         cluster.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
         String primary = cluster.primaryOf("items", 0);
         String router = otherThan(primary);
-        cluster.callOn(primary, "PUT", "/items/_doc/old?refresh=true", "{}").ok();
-        String query = "{\"query\": {\"match_all\": {}}}";
-        URI url = URI.create(cluster.url(router));
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), url.getPort())) {
-            cluster.pause(router);
-            socket.getOutputStream()
-                    .write(("POST /items/_delete_by_query HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n"
-                                    + "Content-Length: " + query.length() + "\r\n\r\n" + query)
-                            .getBytes(StandardCharsets.UTF_8));
-            cluster.callOn(primary, "PUT", "/items/_doc/new?refresh=true", "{}").ok();
-            cluster.resume(router);
-            String status = new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8);
+        // On a slow machine a pause may be long enough for a refusal, which shows nothing of what a deletion spares.
+        for (int pauses = 0; pauses < MAX_PAUSES; pauses++) {
+            eventually(() -> cluster.callOn(router, "POST", DELETION + "?refresh=true", EVERYTHING)
+                    .ok());
+            cluster.callOn(primary, "PUT", "/items/_doc/old?refresh=true", "{}").ok();
+            int status = postDuringPause(
+                    router,
+                    DELETION,
+                    EVERYTHING,
+                    () -> cluster.callOn(primary, "PUT", "/items/_doc/new?refresh=true", "{}")
+                            .ok());
 
+            assertThat(status).isIn(200, 503);
             assertThat(cluster.callOn(primary, "GET", "/items/_doc/new", "").status())
                     .isEqualTo(200);
-            // On a slow machine the pause is long enough for a refusal.
-            int old = cluster.callOn(primary, "GET", "/items/_doc/old", "").status();
-            assertThat(status + " " + old).isIn("HTTP/1.1 200 404", "HTTP/1.1 503 200");
+            assertThat(cluster.callOn(primary, "GET", "/items/_doc/old", "").status())
+                    .isEqualTo(status == 200 ? 404 : 200);
+            if (status == 200) return;
+        }
+        throw new AssertionError("the deletion was refused after each of " + MAX_PAUSES + " short pauses");
+    }
+
+    @Test
+    void aDrainThatWaitedOutAPauseDoesNotUndoItsEnd() throws Exception {
+        String healthy = cluster.get("/_cat/nodes?format=json")
+                .ok()
+                .valueStream()
+                .filter(row -> row.path("cluster_manager").asText().equals("*"))
+                .findFirst()
+                .orElseThrow()
+                .path("name")
+                .asText();
+        String paused = otherThan(healthy);
+        String drain = "/_nodes/" + paused + "/_drain";
+        int status = postDuringPause(paused, drain, "", () -> {
+            Thread.sleep(2_500);
+            eventually(() -> cluster.callOn(healthy, "DELETE", drain, "").ok());
+        });
+
+        assertThat(cluster.callOn(healthy, "GET", drain, "")
+                        .ok()
+                        .path("draining")
+                        .asBoolean())
+                .isFalse();
+        assertThat(status).isEqualTo(503);
+    }
+
+    /** Returns the status of a request that lay in the node's socket from before {@code meanwhile} until after it. */
+    private int postDuringPause(String node, String path, String body, TestCluster.Action meanwhile) throws Exception {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), URI.create(cluster.url(node)).getPort())) {
+            cluster.pause(node);
+            socket.getOutputStream()
+                    .write(("POST " + path + " HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n"
+                                    + "Content-Length: " + body.length() + "\r\n\r\n" + body)
+                            .getBytes(StandardCharsets.UTF_8));
+            meanwhile.run();
+            cluster.resume(node);
+            socket.getInputStream().skipNBytes("HTTP/1.1 ".length());
+            return Integer.parseInt(new String(socket.getInputStream().readNBytes(3), StandardCharsets.UTF_8));
         }
     }
 
@@ -66,7 +111,7 @@ final class PausedRouterIT {
         Thread.sleep(30_000);
         List<CompletableFuture<TestCluster.Response>> old = Stream.of(
                         List.of("PUT", "/items/_doc/1", "{\"line\": 1}"),
-                        List.of("POST", "/items/_delete_by_query", "{\"query\": {\"match_all\": {}}}"),
+                        List.of("POST", DELETION, EVERYTHING),
                         List.of("PUT", "/missing/_doc/1", "{}"),
                         List.of("DELETE", "/items", ""))
                 .map(call -> CompletableFuture.supplyAsync(

@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -93,25 +94,30 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> move(List<Move> moves) {
+    public CompletableFuture<Void> move(List<Move> moves, BooleanSupplier awaited) {
         return order(
-                Actions.MOVE, (out, attempt) -> out.list(moves, Move::writeTo).flag(attempt > 1), 1);
+                Actions.MOVE, (out, attempt) -> out.list(moves, Move::writeTo).flag(attempt > 1), awaited, 1);
     }
 
     @Override
-    public CompletableFuture<Void> drain(String node, boolean draining) {
-        return order(Actions.DRAIN, (out, _) -> out.string(node).flag(draining), 1);
+    public CompletableFuture<Void> drain(String node, boolean draining, BooleanSupplier awaited) {
+        return order(Actions.DRAIN, (out, _) -> out.string(node).flag(draining), awaited, 1);
     }
 
     /**
      * Waits out a change of controller, whose successor may have inherited the order. One that timed out may still be waiting
      * at the same controller, so it is not sent again.
      */
-    private CompletableFuture<Void> order(Transport.Action action, ObjIntConsumer<Encoder> request, int attempt) {
+    private CompletableFuture<Void> order(
+            Transport.Action action, ObjIntConsumer<Encoder> request, BooleanSupplier awaited, int attempt) {
         String controller = layout.get().controller();
         return transport
                 .call(controller, Actions.TICKET, Actions.EMPTY, ORDER_TIMEOUT)
                 .thenCompose(ticket -> {
+                    // Asked only now, so that whatever the operator orders after giving up has a later ticket.
+                    if (!awaited.getAsBoolean())
+                        throw new SluiceException(
+                                503, NO_CONTROLLER, "its client has left, or this node has stood still");
                     Encoder out = Ticket.readFrom(new Decoder(ticket)).writeTo(new Encoder());
                     request.accept(out, attempt);
                     return transport.call(controller, action, out.toBytes(), ORDER_TIMEOUT);
@@ -121,6 +127,7 @@ final class AdminClient implements ClusterAdmin {
                     if (!(Failures.unwrap(failure) instanceof SluiceException error) || error.status() != 503)
                         return CompletableFuture.failedFuture(failure);
                     if (attempt == ATTEMPTS
+                            || !awaited.getAsBoolean()
                             || (error instanceof UnreachableException unreachable && unreachable.timedOut())) {
                         return CompletableFuture.failedFuture(new SluiceException(
                                 503,
@@ -129,7 +136,7 @@ final class AdminClient implements ClusterAdmin {
                     }
                     return CompletableFuture.runAsync(
                                     () -> {}, CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS))
-                            .thenCompose(_ -> order(action, request, attempt + 1));
+                            .thenCompose(_ -> order(action, request, awaited, attempt + 1));
                 });
     }
 }

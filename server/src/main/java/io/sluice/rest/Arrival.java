@@ -3,6 +3,7 @@ package io.sluice.rest;
 import io.sluice.error.SluiceException;
 import io.sluice.write.route.Age;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** When a request came, and what it may have waited through. Any thread may call it. */
@@ -15,6 +16,7 @@ public final class Arrival {
     private final long readNanos = System.nanoTime();
     private final LongSupplier stoodMillis;
     private final LongSupplier silentMillis;
+    private final BooleanSupplier clientLeft;
 
     /**
      * For a request whose headers have just been read.
@@ -22,13 +24,14 @@ public final class Arrival {
      * @param stoodMillis from {@link Standstills}
      * @param silentMillis how long ago its connection last received anything
      */
-    Arrival(LongSupplier stoodMillis, LongSupplier silentMillis) {
+    Arrival(LongSupplier stoodMillis, LongSupplier silentMillis, BooleanSupplier clientLeft) {
         this.stoodMillis = stoodMillis;
         this.silentMillis = silentMillis;
+        this.clientLeft = clientLeft;
     }
 
     static Arrival prompt() {
-        return new Arrival(() -> 0, () -> 0);
+        return new Arrival(() -> 0, () -> 0, () -> false);
     }
 
     /** At most how long its network thread has stood still since the request came. */
@@ -43,6 +46,11 @@ public final class Arrival {
         return silent - sinceRead > LEAST_SOCKET_MILLIS
                 ? new Age(silent - USUAL_TICK_MILLIS, silent + USUAL_TICK_MILLIS)
                 : new Age(sinceRead, sinceRead + 1);
+    }
+
+    /** Whether its client is known to wait for it. A node that has stood still may not have seen the client leave. */
+    public boolean isAwaited() {
+        return !clientLeft.getAsBoolean() && stoodMillis() == 0;
     }
 
     /** Throws a 503 if it may have stood for longer. Call it before the request changes anything. */

@@ -79,7 +79,8 @@ final class Exchange {
         this.arrival = new Arrival(
                 standstills.onRequest(),
                 () -> Sockets.silentMillis(
-                        VertxInternals.handlerOf(http.connection()).channel()));
+                        VertxInternals.handlerOf(http.connection()).channel()),
+                () -> clientLeft);
         this.backlog = backlog;
         this.services = services;
         this.context = context;

@@ -2,12 +2,14 @@ package io.sluice.control;
 
 import static io.sluice.control.ControlledCluster.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
 import io.sluice.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -148,7 +150,7 @@ class OrdersTest {
         giveUpOn(Actions.DRAIN, () -> drain(true));
         if (controllerChanges) cluster.elect(NEXT);
         cluster.runFor(2_000);
-        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false));
+        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false, () -> true));
         cluster.elect(OLD);
         cluster.runFor(10_000);
         assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isFalse();
@@ -170,9 +172,23 @@ class OrdersTest {
         cluster.network = (from, _, action) -> from.equals(CLIENT) && action.equals(Actions.DRAIN) ? 300 : 1;
         CompletableFuture<Void> slow = drain(true);
         cluster.runFor(10);
-        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false));
+        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false, () -> true));
         cluster.await(slow);
         assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderWhoseClientHasLeftUndoesNoLaterOne(boolean hasTicket) throws Exception {
+        Transport.Action held = hasTicket ? Actions.DRAIN : Actions.TICKET;
+        cluster.network = (from, _, action) -> from.equals(CLIENT) && action.equals(held) ? 300 : 1;
+        AtomicBoolean awaited = new AtomicBoolean(true);
+        CompletableFuture<Void> slow = cluster.adminOf(CLIENT).drain(TARGET, true, awaited::get);
+        cluster.runFor(10);
+        awaited.set(false);
+        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false, () -> true));
+        assertThatThrownBy(() -> cluster.await(slow)).hasMessageContaining("no controller confirmed the order");
+        assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isFalse();
     }
 
     /** That order arrives about 10 s after its sender has given up. */
@@ -184,11 +200,11 @@ class OrdersTest {
     }
 
     private CompletableFuture<Void> move(String from, String to) {
-        return cluster.adminOf(CLIENT).move(List.of(new ClusterAdmin.Move(cluster.shard(), from, to)));
+        return cluster.adminOf(CLIENT).move(List.of(new ClusterAdmin.Move(cluster.shard(), from, to)), () -> true);
     }
 
     private CompletableFuture<Void> drain(boolean draining) {
-        return cluster.adminOf(CLIENT).drain(TARGET, draining);
+        return cluster.adminOf(CLIENT).drain(TARGET, draining, () -> true);
     }
 
     private void beginHandOver(int millis) {

@@ -135,11 +135,7 @@ final class Delivery {
                 lastProblem = STOOD_STILL;
             } else if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
                 awaitingReply = true;
-                latest = new Attempt(
-                        this,
-                        latest == null ? 0 : latest.number() + 1,
-                        node,
-                        envelope());
+                latest = new Attempt(this, latest == null ? 0 : latest.number() + 1, node, envelope());
                 return latest;
             }
         }

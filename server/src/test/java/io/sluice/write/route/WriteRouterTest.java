@@ -503,7 +503,7 @@ class WriteRouterTest {
             outcomes.add(unfinished);
             return CompletableFuture.completedFuture(new Encoder()
                     .list(List.of(new ShardReply.Done(outcomes, 0)), ShardReply::writeTo)
-.fixedLong(System.currentTimeMillis())
+                    .fixedLong(System.currentTimeMillis())
                     .toBytes());
         });
         Operation large = index("x", "{'text':'" + "x".repeat(1 << 19) + "'}");
@@ -578,7 +578,8 @@ class WriteRouterTest {
         "33000, 0, true",
         "0, 20000, true"
     })
-    void aCallThatIsHeldUpUntilItsSenderHasGivenUpIsNotApplied(long senderAheadMillis, long senderClockStepMillis, boolean first) {
+    void aCallThatIsHeldUpUntilItsSenderHasGivenUpIsNotApplied(
+            long senderAheadMillis, long senderClockStepMillis, boolean first) {
         AtomicLong ahead = new AtomicLong(senderAheadMillis);
         routeWithClock("wallMillis", () -> System.currentTimeMillis() + ahead.get());
         if (!first) assertThat(send(index("y", "{}")).join()).containsExactly("CREATED v1 s0 t1");
@@ -720,7 +721,8 @@ class WriteRouterTest {
     /** Replaces the router with one that reads one of its two clocks from the supplier. */
     private void routeWithClock(String name, LongSupplier reading) {
         router.close();
-        router = new WriteRouter(catalog, views.getLast(), new Network("router"), withClock(name, reading), MemoryBudget.UNLIMITED);
+        router = new WriteRouter(
+                catalog, views.getLast(), new Network("router"), withClock(name, reading), MemoryBudget.UNLIMITED);
     }
 
     private Scheduler withClock(String name, LongSupplier reading) {

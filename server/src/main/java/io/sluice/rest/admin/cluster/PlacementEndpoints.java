@@ -19,8 +19,10 @@ import io.sluice.rest.admin.indices.Bodies;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.security.Role;
 import io.sluice.shard.LogLoss;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Moving a copy and draining a node. Both answer once every live node has the order, and the work follows. */
 public final class PlacementEndpoints {
@@ -61,15 +63,22 @@ public final class PlacementEndpoints {
         JsonNode commands = Bodies.object(request.json(), "reroute", "commands").path("commands");
         if (!commands.isArray() && !commands.isMissingNode())
             throw SluiceException.parsing("[commands] must be an array");
+        BooleanSupplier awaited = admit(request);
         return resolver.lookUp(catalog -> RerouteCommands.parse(catalog, commands))
-                .thenCompose(parsed -> parsed.run(admin, logLoss))
+                .thenCompose(parsed -> parsed.run(admin, logLoss, awaited))
                 .thenApply(RestResponse::ok);
     }
 
     private CompletableFuture<RestResponse> drain(RestRequest request) {
         String node = knownNode(request);
         boolean draining = !request.method().equals("DELETE");
-        return admin.drain(node, draining).thenCompose(_ -> progress(node));
+        return admin.drain(node, draining, admit(request)).thenCompose(_ -> progress(node));
+    }
+
+    /** Refuses an order that may have waited out a pause, and with it a later order. Returns whether its client still waits. */
+    private static BooleanSupplier admit(RestRequest request) {
+        request.arrival().requireWithin(Duration.ZERO);
+        return request.arrival()::isAwaited;
     }
 
     private String knownNode(RestRequest request) {
