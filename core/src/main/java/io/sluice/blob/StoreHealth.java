@@ -62,6 +62,10 @@ public final class StoreHealth {
         return stuckWrites(millis).filter(trouble -> !trouble.hasLikeWorked()).toList();
     }
 
+    public boolean hasStuckWriteUnder(String prefix, long millis) {
+        return stuckWrites(millis).anyMatch(trouble -> trouble.errand().key().startsWith(prefix));
+    }
+
     private Stream<Trouble> stuckWrites(long millis) {
         return troubles.stream()
                 .filter(trouble -> trouble.isUrgent() && trouble.errand().stores())

@@ -17,10 +17,13 @@ import io.sluice.format.Keys;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.Transport;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whose fault it is that an urgent write keeps failing, by asking another node to try the like. If that works,
@@ -35,6 +38,7 @@ public final class WriteTrials {
     private static final long STUCK_MILLIS = 1_000;
     private static final long LOOK_EVERY_MILLIS = 250;
     private static final long LONGEST_GAP_MILLIS = 8_000;
+    private static final int KNOCKS = 3;
     /** Enough to show a slow link. */
     private static final int MAX_BYTES = 4 << 20;
 
@@ -43,7 +47,8 @@ public final class WriteTrials {
     private final Transport transport;
     private final ClusterView cluster;
     private final ProbeKeys keys;
-    private boolean convalescing;
+    private final Set<String> kindsOnTrial = new HashSet<>();
+    private final Set<String> convalescingKeys = new HashSet<>();
 
     public WriteTrials(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster) {
         this.fibers = fibers;
@@ -65,42 +70,95 @@ public final class WriteTrials {
                         .toBytes()));
     }
 
+    /** Each kind of key has trials of its own, so that one which fails on every node hides no other. */
     public void run() {
-        long gap = LOOK_EVERY_MILLIS;
         while (true) {
             fibers.sleep(LOOK_EVERY_MILLIS);
-            List<Trouble> suspects = bucket.health().suspectWrites(STUCK_MILLIS);
-            if (suspects.isEmpty()) {
-                gap = LOOK_EVERY_MILLIS;
-            } else if (convalescing) {
-                suspects.getFirst().onWorkedElsewhere(true);
-            } else if (acquits(suspects.getFirst())) {
-                gap = LOOK_EVERY_MILLIS;
-            } else {
-                if (suspects.getFirst().isOnlyHere())
-                    convalesce(suspects.getFirst().errand());
-                fibers.sleep(gap);
-                gap = Math.min(LONGEST_GAP_MILLIS, 2 * gap);
+            for (Trouble suspect : bucket.health().suspectWrites(STUCK_MILLIS)) {
+                String kind = kindOf(suspect);
+                if (convalescingKeys.contains(suspect.errand().key())) suspect.onWorkedElsewhere(true);
+                else if (kindsOnTrial.add(kind)) fibers.start(() -> holdTrials(kind));
             }
         }
     }
 
+    private static String kindOf(Trouble trouble) {
+        String key = trouble.errand().key();
+        return Keys.parseSegmentKey(key) != null ? "segments" : key.split("/", 2)[0];
+    }
+
+    private List<Trouble> suspects(String kind, long millis) {
+        return bucket.health().suspectWrites(millis).stream()
+                .filter(trouble -> kindOf(trouble).equals(kind))
+                .filter(trouble -> !convalescingKeys.contains(trouble.errand().key()))
+                .toList();
+    }
+
+    private void holdTrials(String kind) {
+        Set<Trouble> tried = new HashSet<>();
+        Set<String> asked = new HashSet<>();
+        long gap = LOOK_EVERY_MILLIS;
+        for (List<Trouble> suspects; !(suspects = suspects(kind, STUCK_MILLIS)).isEmpty(); ) {
+            Trouble stuck = nextSuspect(suspects, tried);
+            if (!stuck.isOnlyHere() && acquits(stuck, nextPeer(asked))) {
+                gap = LOOK_EVERY_MILLIS;
+            } else {
+                if (stuck.isOnlyHere()) convalesce(stuck.errand());
+                fibers.sleep(gap);
+                gap = Math.min(LONGEST_GAP_MILLIS, 2 * gap);
+            }
+            fibers.sleep(LOOK_EVERY_MILLIS);
+        }
+        kindsOnTrial.remove(kind);
+    }
+
+    /** Each has its turn: the oldest, and then the newest, which are the likeliest to have another cause. */
+    private static Trouble nextSuspect(List<Trouble> suspects, Set<Trouble> tried) {
+        for (Trouble suspect : suspects) {
+            if (suspect.isOnlyHere()) return suspect;
+        }
+        List<Trouble> due = awaitingTurn(suspects, tried);
+        Trouble next = due.contains(suspects.getFirst()) ? due.getFirst() : due.getLast();
+        tried.add(next);
+        return next;
+    }
+
+    private @Nullable String nextPeer(Set<String> asked) {
+        Layout layout = cluster.layout();
+        List<String> peers = layout.nodes().keySet().stream()
+                .filter(node -> layout.isAlive(node) && !node.equals(cluster.localNode()))
+                .toList();
+        if (peers.isEmpty()) return null;
+        List<String> due = awaitingTurn(peers, asked);
+        String next = due.get(fibers.random().nextInt(due.size()));
+        asked.add(next);
+        return next;
+    }
+
+    /** Once all have had a turn, the next round begins. */
+    private static <T> List<T> awaitingTurn(List<T> all, Set<T> hadTurn) {
+        hadTurn.retainAll(all);
+        if (hadTurn.containsAll(all)) hadTurn.clear();
+        return all.stream().filter(each -> !hadTurn.contains(each)).toList();
+    }
+
     /** Tries the like on both nodes, and says whether that has cleared this one. */
-    private boolean acquits(Trouble stuck) {
-        List<Trouble> failing = bucket.health().suspectWrites(0);
-        if (stuck.isOnlyHere() || !worksElsewhere(stuck.errand())) return false;
+    private boolean acquits(Trouble stuck, @Nullable String peer) {
+        List<Trouble> failing = suspects(kindOf(stuck), 0);
+        if (peer == null || !worksOn(peer, stuck.errand())) return false;
         boolean failsHere = !worksAtOnce(stuck.errand());
         String key = stuck.errand().key();
-        if (failsHere || differsForASuccessor(key) || (isOfCatalog(key) && admitsWritesElsewhere(key))) {
+        if (isOfCatalog(key)) {
+            if (admitsWritesOf(peer, key)) stuck.onWorkedElsewhere(failsHere);
+            // One peer's failure clears nobody, since the store may admit the next.
+            return false;
+        }
+        if (failsHere || differsForASuccessor(key)) {
             stuck.onWorkedElsewhere(failsHere);
             return false;
         }
-        stuck.onLikeWorked();
         // A failover claims many shards at once, and they cannot wait for a trial each.
-        failing.stream()
-                .filter(trouble -> !differsForASuccessor(trouble.errand().key()))
-                .filter(trouble -> !isOfCatalog(trouble.errand().key()))
-                .forEach(Trouble::onLikeWorked);
+        failing.forEach(Trouble::onLikeWorked);
         return true;
     }
 
@@ -114,28 +172,23 @@ public final class WriteTrials {
         return key.equals(Keys.CATALOG) || key.startsWith(Keys.DEFINITIONS);
     }
 
-    private boolean worksElsewhere(Errand errand) {
-        return askAPeer(
+    private boolean worksOn(String peer, Errand errand) {
+        return ask(
+                peer,
                 TRY,
-                peer -> new Encoder()
+                new Encoder()
                         .number(errand.verb().ordinal())
                         .string(errand.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer))
                         .number(errand.size()));
     }
 
-    private boolean admitsWritesElsewhere(String key) {
-        return askAPeer(KNOCK, _ -> new Encoder().string(key));
+    /** Many peers are asked, so a key that mostly fails for all would soon let a single write through. */
+    private boolean admitsWritesOf(String peer, String key) {
+        return IntStream.range(0, KNOCKS).allMatch(_ -> ask(peer, KNOCK, new Encoder().string(key)));
     }
 
-    private boolean askAPeer(Transport.Action action, Function<String, Encoder> request) {
-        Layout layout = cluster.layout();
-        List<String> peers = layout.nodes().keySet().stream()
-                .filter(node -> layout.isAlive(node) && !node.equals(cluster.localNode()))
-                .toList();
-        if (peers.isEmpty()) return false;
-        String peer = peers.get(fibers.random().nextInt(peers.size()));
-        CompletableFuture<byte[]> reply =
-                transport.call(peer, action, request.apply(peer).toBytes(), TIMEOUT);
+    private boolean ask(String peer, Transport.Action action, Encoder request) {
+        CompletableFuture<byte[]> reply = transport.call(peer, action, request.toBytes(), TIMEOUT);
         fibers.waitFor(reply, Fibers.FOREVER);
         return !reply.isCompletedExceptionally() && new Decoder(reply.join()).flag();
     }
@@ -164,16 +217,15 @@ public final class WriteTrials {
 
     /** A node that has lost its primaries writes nothing, and would look well. So it tries on until a write works. */
     private void convalesce(Errand errand) {
-        convalescing = true;
-        fibers.start(() -> {
-            imitate(errand, bucket.requests(Priority.URGENT, () -> true));
-            convalescing = false;
-        });
+        String key = keyLike(errand);
+        convalescingKeys.add(key);
+        imitate(errand, key, bucket.requests(Priority.URGENT, () -> true));
+        convalescingKeys.remove(key);
     }
 
     private boolean worksAtOnce(Errand errand) {
         try {
-            imitate(errand, briefly());
+            imitate(errand, keyLike(errand), briefly());
             return true;
         } catch (BlobException | CancellationException _) {
             return false;
@@ -187,8 +239,11 @@ public final class WriteTrials {
     }
 
     /** The key ends as the real one does, since stores and proxies have rules by name. */
-    private void imitate(Errand errand, Requests requests) {
-        String key = Keys.newProbe(fibers.random()) + "/" + errand.key();
+    private String keyLike(Errand errand) {
+        return Keys.newProbe(fibers.random()) + "/" + errand.key();
+    }
+
+    private void imitate(Errand errand, String key, Requests requests) {
         Concatenation content = new Concatenation();
         content.add(new byte[Math.clamp(errand.size(), 1, MAX_BYTES)]);
         try {

@@ -2,7 +2,6 @@ package io.sluice.node;
 
 import io.sluice.blob.Errand;
 import io.sluice.blob.StoreHealth;
-import io.sluice.blob.Trouble;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.NodeStatus.Problem;
@@ -31,8 +30,7 @@ record Problems(StoreHealth store, DiskRoom room, SegmentMemory segments, Catalo
         String unsafe = store.unsafe();
         if (unsafe != null) problems.add(new Problem(unsafe, true, true));
         // A writer that cannot publish refuses writes after this long.
-        Trouble stuck = store.stuckWrite(Freshness.LIMIT_MILLIS);
-        boolean stopsWrites = stuck != null && stuck.errand().key().startsWith(Keys.WRITERS);
+        boolean stopsWrites = store.hasStuckWriteUnder(Keys.WRITERS, Freshness.LIMIT_MILLIS);
         store.lastingTroubles()
                 .forEach((verb, reason) -> problems.add(new Problem(reason, stopsWrites, FOR_FILES.contains(verb))));
         store.damage().forEach(cause -> problems.add(new Problem(cause, false, false)));

@@ -13,7 +13,9 @@ import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimNetwork;
 import io.sluice.sim.SimStore;
 import io.sluice.sim.World;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -27,6 +29,7 @@ final class WriteTrialsTest {
     private final World world = new World(1);
     private final SimNetwork network = new SimNetwork(world);
     private final SimBucket objects = new SimBucket();
+    private List<String> names = List.of("a", "b");
 
     private record Node(SimFibers fibers, Bucket bucket) {}
 
@@ -91,6 +94,48 @@ final class WriteTrialsTest {
                 .isTrue();
     }
 
+    @Test
+    void aFailingLogCountsBehindWritesThatFailEverywhereAndOnlyWhileItFails() {
+        Set<String> failing = new HashSet<>(Set.of("/owner", "/log/"));
+        start("b", key -> key.endsWith("/owner"));
+        Node node = start("a", key -> failing.stream().anyMatch(key::contains));
+        for (int shard = 0; shard < 48; shard++) write(node, "shards/i." + shard + "/owner");
+        world.runFor(60_000);
+        write(node, "writers/a-1/log/1");
+        StoreHealth health = node.bucket().health();
+        assertThat(world.runUntil(() -> health.failingMillis() >= 3_000, 4_000)).isTrue();
+        world.runFor(20_000);
+        assertThat(health.hasStuckWriteUnder("writers/", 10_000)).isTrue();
+
+        failing.remove("/log/");
+        world.runFor(2_000);
+        assertThat(health.hasStuckWriteUnder("writers/", 10_000)).isFalse();
+        assertThat(world.runUntil(() -> health.failingMillis() >= 3_000, 60_000)).isFalse();
+    }
+
+    @Test
+    void aClaimIsTriedBehindClaimsThatFailEverywhere() {
+        start("b", key -> key.contains("shards/i."));
+        Node node = start("a", key -> key.contains("shards/i.") || key.startsWith("shards/"));
+        for (int shard = 0; shard < 48; shard++) write(node, "shards/i." + shard + "/owner");
+        world.runFor(60_000);
+        write(node, "shards/j.0/owner");
+        assertThat(world.runUntil(() -> node.bucket().health().failsAlone("shards/j.0/owner"), 12_000))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c", "d"})
+    void theCatalogCountsIfAnyPeerCanWriteIt(String healthy) {
+        names = List.of("a", "b", "c", "d");
+        objects.objects().put("catalog", new BlobStore.Blob(new byte[3], "stored"));
+        for (String peer : names.subList(1, 4)) start(peer, key -> key.equals("catalog") && !peer.equals(healthy));
+        Node node = start("a", "catalog"::equals);
+        write(node, "catalog");
+        assertThat(world.runUntil(() -> node.bucket().health().failingMillis() >= 3_000, 6_000))
+                .isTrue();
+    }
+
     private static void write(Node node, String key) {
         node.fibers()
                 .start(() -> node.bucket()
@@ -112,7 +157,7 @@ final class WriteTrialsTest {
         SimStore store = new SimStore(world, objects, fibers, faults);
         Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
         SortedMap<String, Layout.Member> members = new TreeMap<>();
-        for (String node : List.of("a", "b")) members.put(node, new Layout.Member(node, "", "", "", true, false));
+        for (String node : names) members.put(node, new Layout.Member(node, "", "", "", true, false));
         FakeView view = new FakeView(name);
         view.accept(new Layout(1, 1, "a", members, new TreeMap<>()));
         fibers.start(new WriteTrials(fibers, bucket, network.connect(name, fibers), view)::run);
