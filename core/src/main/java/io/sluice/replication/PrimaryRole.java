@@ -183,7 +183,8 @@ final class PrimaryRole implements Takeover.Order {
         Copy copy = copy();
         Manifest base;
         try {
-            if (owner.base().checkpoint() == null) takeover.markBegun(shard);
+            if (owner.base().checkpoint() == null)
+                takeover.markBegun(shard, () -> order() != null && !node.host().isDeleted(shard));
             base = copy.prepareForPromotion(owner.base().checkpoint(), () -> order() != null);
         } catch (RuntimeException e) {
             if (node.host().isDeleted(shard)) return false;

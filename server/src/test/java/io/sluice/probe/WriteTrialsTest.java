@@ -110,7 +110,8 @@ final class WriteTrialsTest {
         failing.remove("/log/");
         world.runFor(2_000);
         assertThat(health.hasStuckWriteUnder("writers/", 10_000)).isFalse();
-        assertThat(world.runUntil(() -> health.failingMillis() >= 3_000, 60_000)).isFalse();
+        assertThat(world.runUntil(() -> health.failingMillis() >= 3_000, 60_000))
+                .isFalse();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.sluice.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.Layout;
+import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import io.sluice.replication.takeover.Retirement;
 import java.util.ArrayList;
@@ -36,6 +37,13 @@ final class DeletionDuringTakeoverTest {
 
     @Test
     void beforeTheShardHasEverPublished() {
+        assign(KEPT, claimant, 0);
+        deleteOnceClaimed(1);
+    }
+
+    @Test
+    void whileItsBegunMarkCannotBeStored() {
+        claimant.storeFaults().unwritable = Keys.begun(DOOMED)::equals;
         assign(KEPT, claimant, 0);
         deleteOnceClaimed(1);
     }

@@ -113,6 +113,32 @@ final class FailedPrimaryTest {
         assertThat(promises.history(SOUND).ownerTerm).isEqualTo(1);
     }
 
+    @Test
+    void aNewShardThatMovesWhileItsBegunMarkFailsCostsNoSeal() {
+        first.storeFaults().unwritable = Keys.begun(BROKEN)::equals;
+        assign(BROKEN, first, 0);
+        world.runFor(3_000);
+        assign(BROKEN, second, 1, true);
+        world.runFor(15_000);
+        write(BROKEN, second);
+        write(SOUND, first);
+        assertThat(promises.history(SOUND).ownerTerm).isEqualTo(1);
+        assertThat(bucket.objects()).containsKey(Keys.begun(BROKEN));
+    }
+
+    @Test
+    void aClaimThatKeepsFailingEndsOnceAnotherNodeHasTheTerm() {
+        first.storeFaults().unwritable = Keys.owner(BROKEN)::equals;
+        assign(BROKEN, first, 0);
+        world.runFor(5_000);
+        assertThat(first.run().context.bucket().health().lastingTroubles()).isNotEmpty();
+        assign(BROKEN, second, 0);
+        world.runFor(5_000);
+        write(BROKEN, second);
+        assertThat(first.run().context.bucket().health().lastingTroubles()).isEmpty();
+        assertThat(first.run().replication.usesFolder(BROKEN)).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 1})
     void aShardWhoseOwnerRecordIsLostDoesNotStartEmpty(long termKnownToTheController) {
