@@ -98,7 +98,9 @@ public final class WriteTrials {
         Set<Trouble> tried = new HashSet<>();
         Set<String> asked = new HashSet<>();
         long gap = LOOK_EVERY_MILLIS;
-        for (List<Trouble> suspects; !(suspects = suspects(kind, STUCK_MILLIS)).isEmpty(); ) {
+        while (true) {
+            List<Trouble> suspects = suspects(kind, STUCK_MILLIS);
+            if (suspects.isEmpty()) break;
             Trouble stuck = nextSuspect(suspects, tried);
             if (!stuck.isOnlyHere() && acquits(stuck, nextPeer(asked))) {
                 gap = LOOK_EVERY_MILLIS;
