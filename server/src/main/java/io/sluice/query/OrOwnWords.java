@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrOwnWords extends Query {
     final Query usual;
-    private final Query own;
-    private final float ownBoost;
+    final Query own;
+    final float ownBoost;
 
     OrOwnWords(Query usual, Query own, float ownBoost) {
         this.usual = usual;

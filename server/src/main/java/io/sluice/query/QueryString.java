@@ -32,6 +32,8 @@ final class QueryString extends QueryParser {
     private final Fuzziness fuzziness;
     private final boolean analyzePrefixes;
     private final @Nullable String timeZone;
+    private final WordRuns runs = new WordRuns();
+    private @Nullable Query lastRun;
 
     private QueryString(QueryScope scope, JsonOptions options) {
         super(null, null);
@@ -67,7 +69,7 @@ final class QueryString extends QueryParser {
         try {
             return text.isBlank()
                     ? MatchNoDocsQuery.INSTANCE
-                    : withMinimum(requireShallow(parser.parse(text), 0), minimumShouldMatch);
+                    : parser.withMinimum(requireShallow(parser.parse(text), 0), minimumShouldMatch);
         } catch (ParseException e) {
             String cause = String.valueOf(
                             Objects.requireNonNullElse(e.getCause(), e).getMessage())
@@ -79,10 +81,11 @@ final class QueryString extends QueryParser {
     }
 
     /** The boost of a lone field or group lies around its words. */
-    private static Query withMinimum(Query query, @Nullable String rule) {
+    private Query withMinimum(Query query, @Nullable String rule) {
+        if (rule == null) return query;
         return query instanceof BoostQuery boosted
                 ? new BoostQuery(withMinimum(boosted.getQuery(), rule), boosted.getBoost())
-                : MinimumShouldMatch.apply(query, rule);
+                : MinimumShouldMatch.apply(runs.spread(query), rule);
     }
 
     /** Both of Lucene's parsers call themselves at each parenthesis. */
@@ -116,7 +119,21 @@ final class QueryString extends QueryParser {
         MappedField field = name == null ? null : matcher.scope().field(name);
         if (timeZone != null && field != null && field.type().equals("date"))
             return getRangeQuery(name, text, text, true, true);
-        return matcher.matchIfAnyTerms(type, fields(name), text, getPhraseSlop(), tieBreaker);
+        Query query = matcher.matchIfAnyTerms(type, fields(name), text, getPhraseSlop(), tieBreaker);
+        // The parser joins a run's words with spaces. Those of its last token are escaped ones.
+        if (spaces(text) > spaces(token.image)) lastRun = query;
+        return query;
+    }
+
+    private static long spaces(String text) {
+        return text.chars().filter(character -> character == ' ').count();
+    }
+
+    @Override
+    protected void addClause(List<BooleanClause> clauses, int conjunction, int modifiers, @Nullable Query query) {
+        super.addClause(clauses, conjunction, modifiers, query);
+        if (lastRun != null) runs.add(clauses.getLast());
+        lastRun = null;
     }
 
     @Override

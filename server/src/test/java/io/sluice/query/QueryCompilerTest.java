@@ -40,6 +40,12 @@ class QueryCompilerTest {
             {'simple_query_string': {'query': 'bo*', 'fields': ['title', 'stock'], 'analyze_wildcard': true}} ; d2
             {'query_string': {'query': 'red shoe', 'fields': ['title^3'], 'minimum_should_match': 2}} ; d0 d1
             {'query_string': {'query': '(title:(red shoe)^2)^3', 'minimum_should_match': '100%'}} ; d0 d1
+            {'query_string': {'query': 'red shoe -used', 'default_field': 'title', 'minimum_should_match': '100%'}} ; d0 d1
+            {'query_string': {'query': 'title:(leather shoe red -blue)^2', 'minimum_should_match': 2}} ; d0
+            {'query_string': {'query': 'red shoe lea*', 'default_field': 'title', 'minimum_should_match': 3}} ; d0
+            {'query_string': {'query': '(red shoe) -used', 'default_field': 'title', 'minimum_should_match': '100%'}} ; d0 d1 d2
+            {'query_string': {'query': 'red-shoe -used', 'default_field': 'title', 'minimum_should_match': '100%'}} ; d0 d1 d2
+            {'query_string': {'query': 'red boot -used', 'default_field': 'title', 'analyzer': 'wide', 'minimum_should_match': '100%'}} ; d0 d2
             {'term': {'stock': 1.5}}                                                        ;
             {'term': {'rating': 0.1}}                                                       ; d0
             {'term': {'listed': '2026-02-10'}}                                              ; d0
