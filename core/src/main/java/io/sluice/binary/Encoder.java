@@ -4,11 +4,15 @@ import io.sluice.error.SluiceException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the binary encoding of stored objects and node messages; {@link Decoder} reads it. */
 public final class Encoder {
+    private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
+
     private byte[] buffer = new byte[256];
     private int size;
     private boolean exact;
@@ -71,6 +75,12 @@ public final class Encoder {
                             + " In a pattern, write the whole character, as in \\x{1F600}");
         }
         return bytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** JSON text, which can hold half a surrogate pair as an escape. An {@link #exact} encoder refuses it all the same. */
+    public Encoder json(String text) {
+        if (exact) return string(text);
+        return string(HALF_A_PAIR.matcher(text).replaceAll(half -> "\\\\u" + HexFormat.of().toHexDigits(half.group().charAt(0))));
     }
 
     public <T> Encoder optional(@Nullable T value, BiConsumer<T, Encoder> writer) {

@@ -4,11 +4,13 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that were waiting on one node, which go into the bucket with one write. Each can be refused alone. */
@@ -78,11 +80,16 @@ final class ChangeBatch {
     }
 
     private void requireRoom(Catalog before, Catalog after) {
-        if (growth(before, after, ChangeBatch::heapBytes) > SLIGHT_GROWTH_BYTES) room.require(heapBytes(after));
+        if (!isRestore(before, after) && growth(before, after, ChangeBatch::heapBytes) > SLIGHT_GROWTH_BYTES) room.require(heapBytes(after));
         // Other settings are few, and are always taken, so that an index can still be closed or blocked.
         else if (after.indices().size() > before.indices().size()
                 || growth(before, after, ChangeBatch::bytesOfUnboundedParts) > 0)
             room.requireWithSlack(heapBytes(after));
+    }
+
+    /** A restore brings back what was accepted once, so it is no new input. */
+    private static boolean isRestore(Catalog before, Catalog after) {
+        return after.holds().loans().stream().anyMatch(loan -> before.byUuid(loan.borrower()) == null && after.byUuid(loan.borrower()) != null);
     }
 
     private static long bytesOfUnboundedParts(IndexMetadata index) {
@@ -128,14 +135,16 @@ final class ChangeBatch {
     }
 
     /**
-     * What nodes cannot read back, such as JSON that is nested too deeply, would stop the whole cluster. What they read back
-     * changed would have them index a document otherwise than this node does, or not at all.
+     * What nodes cannot read back, such as JSON that is nested too deeply, would stop the whole cluster. Half a surrogate
+     * pair never does what its author meant, so only an index that has one from release 0.1.0 may keep it.
      */
     private static Catalog requireReadable(Catalog before, Catalog after) {
         try {
-            Catalog read = CatalogDelta.fromBytes(
-                            CatalogDelta.between(before, after).toBytes(Encoder.exact()))
-                    .changed();
+            CatalogDelta delta = CatalogDelta.between(before, after);
+            boolean inherited = isRestore(before, after) || delta.changed().indices().values().stream()
+                    .map(index -> before.byUuid(index.uuid()))
+                    .anyMatch(old -> old != null && hasHalfAPair(old));
+            Catalog read = CatalogDelta.fromBytes(delta.toBytes(inherited ? new Encoder() : Encoder.exact())).changed();
             for (IndexMetadata index : read.indices().values()) {
                 if (!index.definition().isReference()) index.mappings();
             }
@@ -143,5 +152,11 @@ final class ChangeBatch {
         } catch (CorruptDataException e) {
             throw SluiceException.illegalArgument("the change cannot be stored: " + e.getMessage());
         }
+    }
+
+    private static boolean hasHalfAPair(IndexMetadata index) {
+        return index.definition().damage() == null
+                && !Stream.of(index.settings().toString(), index.definition().mappingsText(), index.aliases().toString())
+                        .allMatch(StandardCharsets.UTF_8.newEncoder()::canEncode);
     }
 }

@@ -144,7 +144,7 @@ public final class Definition {
     void writeTo(Encoder out) {
         id.writeTo(out);
         out.optional(
-                content, (whole, _) -> out.string(whole.settings().toString()).string(whole.mappings()));
+                content, (whole, _) -> out.json(whole.settings().toString()).json(whole.mappings()));
     }
 
     static ObjectNode parse(String json) {

@@ -163,6 +163,6 @@ public record IndexMetadata(
                 .number(replicas)
                 .number(refreshMillis + 1);
         definition.writeTo(out);
-        out.string(aliases.toString());
+        out.json(aliases.toString());
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.json.Json;
 import java.util.List;
 import java.util.Random;
@@ -30,6 +32,32 @@ class ChangeBatchTest {
 
         assertThat(stored.indices()).containsOnlyKeys("fine");
         for (var outcome : refused) assertThatThrownBy(outcome::join).hasMessageContaining("unpaired surrogate");
+    }
+
+    @Test
+    void suchTextOfAnEarlierReleaseIsKeptAndStopsNoChange() {
+        ObjectNode half = Json.object().put("rule", "\\\ud83d=>\ud83d\ude00\ude00");
+        var old = new IndexMetadata("a", "ua", 0, 1, 0, 1_000, half, half, 1, Json.object().set("b", half));
+        Encoder out = new Encoder();
+        old.writeTo(out);
+
+        IndexMetadata read = IndexMetadata.readFrom(new Decoder(out.toBytes()));
+        assertThat(List.of(read.settings(), read.mappings(), read.aliases().path("b"))).containsOnly(half);
+
+        var _ = batch.add(catalog -> catalog.with(read.withClosed(true)));
+        restore(read.copy("c", "uc", 0));
+        Catalog stored = batch.applyTo(Catalog.empty(new Random(1)).with(read));
+        assertThat(stored.indices()).containsOnlyKeys("a", "c");
+        assertThat(stored.indices().get("a").closed()).isTrue();
+    }
+
+    @Test
+    void aRestoreHasAllTheRoomThatItsIndexCouldHaveHad() {
+        ObjectNode large = Json.object().put("_meta", "x".repeat(100_000));
+        for (String name : List.of("a", "b", "c", "d"))
+            restore(new IndexMetadata(name, "u" + name, 0, 1, 0, 1_000, Json.object(), large, 1, Json.object()));
+
+        assertThat(batch.applyTo(Catalog.empty(new Random(1))).indices()).containsOnlyKeys("a", "b", "c");
     }
 
     @Test
@@ -98,6 +126,10 @@ class ChangeBatchTest {
                 batch.applyTo(Catalog.empty(new Random(1))).indices().get("a");
         assertThat(stored.definition().heapBytes()).isBetween(1L << 18, (1L << 20) / 16 * 5 + 1_000);
         assertThat(stored.closed()).isTrue();
+    }
+
+    private void restore(IndexMetadata index) {
+        var _ = batch.add(old -> old.with(index).with(old.holds().with(new Holds.Loan(index.uuid(), List.of("u")))));
     }
 
     private CompletableFuture<CatalogDelta> create(
