@@ -16,12 +16,16 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** A catalog in memory, with one index. */
 public final class FakeCatalog implements CatalogService {
     private final Map<Definition.Id, Definition> earlier = new ConcurrentHashMap<>();
     private volatile Catalog current;
+
+    /** What the other nodes make of each change. */
+    public volatile Supplier<Change> telling = () -> new Change(true);
 
     public FakeCatalog(int shards, String mappings) {
         IndexMetadata index =
@@ -82,7 +86,7 @@ public final class FakeCatalog implements CatalogService {
                 .values()
                 .forEach(index -> earlier.put(index.definition().id(), index.definition()));
         current = change.apply(current);
-        return CompletableFuture.completedFuture(new Change(true));
+        return CompletableFuture.completedFuture(telling.get());
     }
 
     @Override

@@ -32,17 +32,13 @@ public final class CatalogEditor {
     static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Executor BEFORE_TELLING_AGAIN = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
+    private static final Executor AFTER_A_LEASE = CompletableFuture.delayedExecutor(CatalogService.LEASE_MILLIS, TimeUnit.MILLISECONDS);
 
     private final CatalogService catalogs;
     private final WriteRouter writes;
 
     /** A change in the bucket, and the indices that may still be taking writes which it forbids. */
-    record Stored(CatalogService.Change change, List<IndexMetadata> narrowed) {
-        /** For a change that only adds a name. A node reads the catalog before it calls one missing, so no absent one need be waited out. */
-        Stored ignoringAbsent() {
-            return new Stored(new CatalogService.Change(change.acknowledged()), narrowed);
-        }
-    }
+    record Stored(CatalogService.Change change, List<IndexMetadata> narrowed) {}
 
     public CatalogEditor(CatalogService catalogs, WriteRouter writes) {
         this.catalogs = catalogs;
@@ -124,23 +120,21 @@ public final class CatalogEditor {
      */
     CompletableFuture<Boolean> acknowledgment(Stored stored, Duration timeout) {
         CompletableFuture<Boolean> known = new CompletableFuture<>();
-        CompletableFuture<?> leasesOver =
-                new CompletableFuture<>().completeOnTimeout(true, CatalogService.LEASE_MILLIS, TimeUnit.MILLISECONDS);
-        tellUntil(known, stored.change(), leasesOver);
+        tellUntil(known, stored.change());
         return known.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .thenCombine(writes.settle(stored.narrowed(), timeout), Boolean::logicalAnd);
     }
 
-    private void tellUntil(
-            CompletableFuture<Boolean> acknowledged, CatalogService.Change last, CompletableFuture<?> leasesOver) {
-        if (last.acknowledged() && last.missesAbsent() && !leasesOver.isDone()) {
-            var _ = leasesOver.thenRunAsync(() -> tellUntil(acknowledged, last, leasesOver));
+    private void tellUntil(CompletableFuture<Boolean> acknowledged, CatalogService.Change last) {
+        if (last.acknowledged() && last.missesAbsent()) {
+            // A lease runs from the controller's last word to that node, which may have come long after the change was stored.
+            AFTER_A_LEASE.execute(() -> tellUntil(acknowledged, new CatalogService.Change(true)));
         } else if (last.acknowledged() && catalogs.knowsMembers()) {
             acknowledged.complete(true);
         } else if (!acknowledged.isDone()) {
             BEFORE_TELLING_AGAIN.execute(() -> catalogs.update(UnaryOperator.identity())
                     .whenComplete((next, failure) -> tellUntil(
-                            acknowledged, failure == null ? next : new CatalogService.Change(false), leasesOver)));
+                            acknowledged, failure == null ? next : new CatalogService.Change(false))));
         }
     }
 

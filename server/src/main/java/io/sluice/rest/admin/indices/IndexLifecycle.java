@@ -65,7 +65,7 @@ public final class IndexLifecycle implements IndexCreator {
         return editor.store(new Narrowing(catalog -> add(catalog, index, aliases)), storeTimeout)
                 .thenCompose(stored -> {
                     CompletableFuture<Boolean> acknowledged = editor.acknowledgment(
-                            aliases.actions().isEmpty() ? stored.ignoringAbsent() : stored, timeout);
+                            stored, timeout);
                     if (needed == 0) return acknowledged.thenApply(known -> new Outcome(known, true));
                     // An index that is deleted meanwhile has nothing left to wait for.
                     return health.await(

@@ -179,17 +179,18 @@ public record SnapshotEndpoints(
             return snapshots
                     .restore(entry, indices, add)
                     .thenCompose(
-                            change -> awaitAliases(added, new CatalogEditor.Stored(change, add.indices()), timeout));
+                            change -> awaitNames(added, new CatalogEditor.Stored(change, add.indices()), timeout));
         });
     }
 
-    /** A restored alias may have meant something else until now. The answer has no [acknowledged], so only its status can tell. */
-    private CompletableFuture<List<IndexMetadata>> awaitAliases(
+    /**
+     * Patterns must find the new indices, and a restored alias may have meant something else until now. The answer has no
+     * [acknowledged], so only its status can tell of that.
+     */
+    private CompletableFuture<List<IndexMetadata>> awaitNames(
             List<IndexMetadata> added, CatalogEditor.Stored stored, Duration timeout) {
-        if (added.stream().allMatch(index -> index.aliases().isEmpty()))
-            return CompletableFuture.completedFuture(added);
         return editor.acknowledgment(stored, timeout).thenApply(acknowledged -> {
-            if (acknowledged) return added;
+            if (acknowledged || added.stream().allMatch(index -> index.aliases().isEmpty())) return added;
             throw new SluiceException(
                     503,
                     "snapshot_restore_exception",

@@ -1,0 +1,56 @@
+package io.sluice.rest.admin.indices;
+
+import static io.sluice.rest.admin.indices.CatalogEditor.DEFAULT_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.CatalogService.Change;
+import io.sluice.json.Json;
+import io.sluice.cluster.FakeView;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.runtime.Scheduler;
+
+import io.sluice.write.FakeCatalog;
+import io.sluice.write.route.WriteRouter;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class CatalogEditorTest {
+    private static final Duration LEASE = Duration.ofMillis(CatalogService.LEASE_MILLIS);
+
+    private final FakeCatalog catalog = new FakeCatalog(1, "{}");
+    private final FakeView view = new FakeView("a");
+
+    @AutoClose
+    private final WriteRouter router = new WriteRouter(catalog, view, null, Scheduler.system(), MemoryBudget.UNLIMITED);
+
+    private final CatalogEditor editor = new CatalogEditor(catalog, router);
+    private final long startNanos = System.nanoTime();
+
+    @Test
+    void aNodeThatTurnsAbsentDuringAChangeHasItsWholeLease() {
+        catalog.telling = () -> elapsed().compareTo(LEASE) < 0 ? new Change(false) : new Change(true, true);
+
+        var stored = new CatalogEditor.Stored(new Change(false), List.of());
+
+        assertThat(editor.acknowledgment(stored, DEFAULT_TIMEOUT).join()).isTrue();
+        assertThat(elapsed()).isGreaterThanOrEqualTo(LEASE.multipliedBy(2));
+    }
+
+    @Test
+    void aNewIndexWaitsOutAnAbsentNodeWhosePatternsWouldMissIt() {
+        catalog.telling = () -> new Change(true, true);
+        var lifecycle = new IndexLifecycle(null, editor, view, null);
+
+        var outcome = lifecycle.create("logs", Json.object(), "0", DEFAULT_TIMEOUT, DEFAULT_TIMEOUT);
+
+        assertThat(outcome.join().acknowledged()).isTrue();
+        assertThat(elapsed()).isGreaterThanOrEqualTo(LEASE);
+    }
+
+    private Duration elapsed() {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+}
