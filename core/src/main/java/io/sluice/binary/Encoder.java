@@ -80,7 +80,10 @@ public final class Encoder {
     /** JSON text, which can hold half a surrogate pair as an escape. An {@link #exact} encoder refuses it all the same. */
     public Encoder json(String text) {
         if (exact) return string(text);
-        return string(HALF_A_PAIR.matcher(text).replaceAll(half -> "\\\\u" + HexFormat.of().toHexDigits(half.group().charAt(0))));
+        return string(HALF_A_PAIR
+                .matcher(text)
+                .replaceAll(half ->
+                        "\\\\u" + HexFormat.of().toHexDigits(half.group().charAt(0))));
     }
 
     public <T> Encoder optional(@Nullable T value, BiConsumer<T, Encoder> writer) {

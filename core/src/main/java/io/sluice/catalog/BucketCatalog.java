@@ -46,6 +46,8 @@ public final class BucketCatalog {
     private CompletableFuture<Catalog> nextRead = new CompletableFuture<>();
     private ChangeBatch waiting = new ChangeBatch();
     private boolean storing;
+    private long lastToldVersion;
+    private volatile Runnable onUntoldDeletion = () -> {};
 
     /** Reads the catalog, or creates it in an empty bucket. For fibers only. */
     public BucketCatalog(Fibers fibers, Bucket bucket) {
@@ -81,6 +83,11 @@ public final class BucketCatalog {
         listeners.add(listener);
     }
 
+    /** The listener runs when a read finds an unfinished deletion in a catalog of which no node has told this one. It must not block. */
+    void onUntoldDeletion(Runnable listener) {
+        onUntoldDeletion = listener;
+    }
+
     /** The fiber that reads the catalog, now and then and on request. */
     public void keepFresh() {
         while (true) {
@@ -89,7 +96,10 @@ public final class BucketCatalog {
             nextRead = new CompletableFuture<>();
             readingSince = Moment.now(fibers);
             try {
+                long known = current.version();
                 read(bucket.requests(Priority.URGENT, () -> true));
+                if (current.version() > Math.max(known, lastToldVersion)
+                        && !current.deleted().isEmpty()) onUntoldDeletion.run();
                 read.complete(current);
             } catch (CorruptDataException e) {
                 LOG.error("cannot read the catalog: {}", e.getMessage());
@@ -139,6 +149,7 @@ public final class BucketCatalog {
     /** Returns once this node has the change, which is known to have been stored. For fibers only. */
     void learn(CatalogDelta delta) {
         requireSameCluster(delta.changed());
+        lastToldVersion = Math.max(lastToldVersion, delta.changed().version());
         if (delta.changed().version() <= current.version()) return;
         if (delta.baseVersion() == current.version()) accept(delta.applyTo(current));
         else refresh();

@@ -80,7 +80,8 @@ final class ChangeBatch {
     }
 
     private void requireRoom(Catalog before, Catalog after) {
-        if (!isRestore(before, after) && growth(before, after, ChangeBatch::heapBytes) > SLIGHT_GROWTH_BYTES) room.require(heapBytes(after));
+        if (!isRestore(before, after) && growth(before, after, ChangeBatch::heapBytes) > SLIGHT_GROWTH_BYTES)
+            room.require(heapBytes(after));
         // Other settings are few, and are always taken, so that an index can still be closed or blocked.
         else if (after.indices().size() > before.indices().size()
                 || growth(before, after, ChangeBatch::bytesOfUnboundedParts) > 0)
@@ -89,7 +90,8 @@ final class ChangeBatch {
 
     /** A restore brings back what was accepted once, so it is no new input. */
     private static boolean isRestore(Catalog before, Catalog after) {
-        return after.holds().loans().stream().anyMatch(loan -> before.byUuid(loan.borrower()) == null && after.byUuid(loan.borrower()) != null);
+        return after.holds().loans().stream()
+                .anyMatch(loan -> before.byUuid(loan.borrower()) == null && after.byUuid(loan.borrower()) != null);
     }
 
     private static long bytesOfUnboundedParts(IndexMetadata index) {
@@ -141,10 +143,12 @@ final class ChangeBatch {
     private static Catalog requireReadable(Catalog before, Catalog after) {
         try {
             CatalogDelta delta = CatalogDelta.between(before, after);
-            boolean inherited = isRestore(before, after) || delta.changed().indices().values().stream()
-                    .map(index -> before.byUuid(index.uuid()))
-                    .anyMatch(old -> old != null && hasHalfAPair(old));
-            Catalog read = CatalogDelta.fromBytes(delta.toBytes(inherited ? new Encoder() : Encoder.exact())).changed();
+            boolean inherited = isRestore(before, after)
+                    || delta.changed().indices().values().stream()
+                            .map(index -> before.byUuid(index.uuid()))
+                            .anyMatch(old -> old != null && hasHalfAPair(old));
+            Catalog read = CatalogDelta.fromBytes(delta.toBytes(inherited ? new Encoder() : Encoder.exact()))
+                    .changed();
             for (IndexMetadata index : read.indices().values()) {
                 if (!index.definition().isReference()) index.mappings();
             }
@@ -156,7 +160,10 @@ final class ChangeBatch {
 
     private static boolean hasHalfAPair(IndexMetadata index) {
         return index.definition().damage() == null
-                && !Stream.of(index.settings().toString(), index.definition().mappingsText(), index.aliases().toString())
+                && !Stream.of(
+                                index.settings().toString(),
+                                index.definition().mappingsText(),
+                                index.aliases().toString())
                         .allMatch(StandardCharsets.UTF_8.newEncoder()::canEncode);
     }
 }

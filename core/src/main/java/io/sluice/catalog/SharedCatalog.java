@@ -87,6 +87,9 @@ public final class SharedCatalog implements CatalogService {
         this.transport = transport;
         this.audience = audience;
         this.retirement = retirement;
+        // Its node may have died, and until the others hear of it they acknowledge writes that are lost.
+        stored.onUntoldDeletion(
+                () -> fibers.start(() -> tell(CatalogDelta.between(stored.current(), stored.current()))));
         transport.register(
                 CHANGED,
                 (_, request) -> fibers.supply(() -> new Encoder()

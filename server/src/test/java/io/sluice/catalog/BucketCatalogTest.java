@@ -157,6 +157,21 @@ final class BucketCatalogTest {
     }
 
     @Test
+    void aNodeThatReadsOfAnUntoldDeletionTellsTheOthers() {
+        World world = new World(1);
+        SharedCatalog.Audience both = new SharedCatalog.Audience(List.of("reader", "writer"), List.of());
+        SharedCatalog reader = share(world, "reader", both);
+        SharedCatalog writer = share(world, "writer", both);
+        var _ = share(world, "mute", SharedCatalog.Audience.NONE).update(append(new ShardId("a", 0)));
+        world.runFor(1_000);
+        assertThat(writer.current().deleted()).isEmpty();
+
+        var _ = reader.refresh();
+        world.runFor(1_000);
+        assertThat(writer.current().deleted()).hasSize(1);
+    }
+
+    @Test
     void aChangeIsAcknowledgedOnlyByANodeThatKnowsEveryLiveOne() {
         World world = new World(1);
         SharedCatalog starting = share(world, "starting", SharedCatalog.Audience.NONE);

@@ -37,12 +37,14 @@ class ChangeBatchTest {
     @Test
     void suchTextOfAnEarlierReleaseIsKeptAndStopsNoChange() {
         ObjectNode half = Json.object().put("rule", "\\\ud83d=>\ud83d\ude00\ude00");
-        var old = new IndexMetadata("a", "ua", 0, 1, 0, 1_000, half, half, 1, Json.object().set("b", half));
+        var old = new IndexMetadata(
+                "a", "ua", 0, 1, 0, 1_000, half, half, 1, Json.object().set("b", half));
         Encoder out = new Encoder();
         old.writeTo(out);
 
         IndexMetadata read = IndexMetadata.readFrom(new Decoder(out.toBytes()));
-        assertThat(List.of(read.settings(), read.mappings(), read.aliases().path("b"))).containsOnly(half);
+        assertThat(List.of(read.settings(), read.mappings(), read.aliases().path("b")))
+                .containsOnly(half);
 
         var _ = batch.add(catalog -> catalog.with(read.withClosed(true)));
         restore(read.copy("c", "uc", 0));

@@ -5,6 +5,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.shard.Freshness;
@@ -85,12 +86,17 @@ public final class FakeCatalog implements CatalogService {
         current.indices()
                 .values()
                 .forEach(index -> earlier.put(index.definition().id(), index.definition()));
-        current = change.apply(current);
+        try {
+            current = change.apply(current);
+        } catch (SluiceException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
         return CompletableFuture.completedFuture(telling.get());
     }
 
     @Override
     public CompletableFuture<Void> retire(List<ShardId> deleted) {
+        var _ = update(old -> old.withRetired(deleted));
         return CompletableFuture.completedFuture(null);
     }
 

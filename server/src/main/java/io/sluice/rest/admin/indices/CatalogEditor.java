@@ -32,7 +32,8 @@ public final class CatalogEditor {
     static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Executor BEFORE_TELLING_AGAIN = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
-    private static final Executor AFTER_A_LEASE = CompletableFuture.delayedExecutor(CatalogService.LEASE_MILLIS, TimeUnit.MILLISECONDS);
+    private static final Executor AFTER_A_LEASE =
+            CompletableFuture.delayedExecutor(CatalogService.LEASE_MILLIS, TimeUnit.MILLISECONDS);
 
     private final CatalogService catalogs;
     private final WriteRouter writes;
@@ -99,7 +100,7 @@ public final class CatalogEditor {
 
     private CompletableFuture<CatalogService.Change> update(UnaryOperator<Catalog> change, Duration timeout) {
         return catalogs.update(change)
-                .copy()
+                .exceptionallyCompose(this::afterFinishingEarlierTry)
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
                     Throwable cause = Failures.unwrap(failure);
@@ -115,6 +116,20 @@ public final class CatalogEditor {
     }
 
     /**
+     * To a client that sends a change again, "not found" and "exists" say that its first try is done. The node that stored that one
+     * may have died before it told anybody.
+     */
+    private CompletableFuture<CatalogService.Change> afterFinishingEarlierTry(Throwable failure) {
+        CompletableFuture<CatalogService.Change> refused = CompletableFuture.failedFuture(failure);
+        if (!(Failures.unwrap(failure) instanceof SluiceException refusal)
+                || (refusal.status() != 404 && !refusal.type().equals(Names.ALREADY_EXISTS))) return refused;
+        List<ShardId> deleted = catalogs.current().deleted();
+        return catalogs.update(UnaryOperator.identity())
+                .thenCompose(_ ->
+                        deleted.isEmpty() ? refused : catalogs.retire(deleted).thenCompose(_ -> refused));
+    }
+
+    /**
      * Whether, in time, every live node has the change and no write that it forbids can land. A node that was slow is told
      * again, until it answers or is no longer live.
      */
@@ -127,14 +142,15 @@ public final class CatalogEditor {
 
     private void tellUntil(CompletableFuture<Boolean> acknowledged, CatalogService.Change last) {
         if (last.acknowledged() && last.missesAbsent()) {
-            // A lease runs from the controller's last word to that node, which may have come long after the change was stored.
+            // A lease runs from the controller's last word to that node, which may have come long after the change was
+            // stored.
             AFTER_A_LEASE.execute(() -> tellUntil(acknowledged, new CatalogService.Change(true)));
         } else if (last.acknowledged() && catalogs.knowsMembers()) {
             acknowledged.complete(true);
         } else if (!acknowledged.isDone()) {
             BEFORE_TELLING_AGAIN.execute(() -> catalogs.update(UnaryOperator.identity())
-                    .whenComplete((next, failure) -> tellUntil(
-                            acknowledged, failure == null ? next : new CatalogService.Change(false))));
+                    .whenComplete((next, failure) ->
+                            tellUntil(acknowledged, failure == null ? next : new CatalogService.Change(false))));
         }
     }
 

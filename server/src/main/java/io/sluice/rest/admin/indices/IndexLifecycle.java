@@ -64,8 +64,7 @@ public final class IndexLifecycle implements IndexCreator {
                 now -> now.indices().size() == 1 && now.shards().allMatch(shard -> shard.active() >= needed);
         return editor.store(new Narrowing(catalog -> add(catalog, index, aliases)), storeTimeout)
                 .thenCompose(stored -> {
-                    CompletableFuture<Boolean> acknowledged = editor.acknowledgment(
-                            stored, timeout);
+                    CompletableFuture<Boolean> acknowledged = editor.acknowledgment(stored, timeout);
                     if (needed == 0) return acknowledged.thenApply(known -> new Outcome(known, true));
                     // An index that is deleted meanwhile has nothing left to wait for.
                     return health.await(

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules for the names of indices and aliases. They are OpenSearch's. No name is ever used in a key or a path. */
 final class Names {
+    static final String ALREADY_EXISTS = "resource_already_exists_exception";
+
     private static final String FORBIDDEN = "\\/*?\"<>| ,#:";
     private static final int MAX_BYTES = 255;
 
@@ -18,9 +20,7 @@ final class Names {
         IndexMetadata existing = catalog.indices().get(name);
         if (existing != null) {
             throw new SluiceException(
-                    400,
-                    "resource_already_exists_exception",
-                    "index [" + name + "/" + existing.uuid() + "] already exists");
+                    400, ALREADY_EXISTS, "index [" + name + "/" + existing.uuid() + "] already exists");
         }
         String flaw = flaw(name);
         if (!name.equals(name.toLowerCase(Locale.ROOT))) flaw = "must be lowercase";

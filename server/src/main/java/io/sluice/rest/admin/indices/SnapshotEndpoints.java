@@ -178,8 +178,7 @@ public record SnapshotEndpoints(
                     indices.stream().map(Snapshots.Restored::index).toList();
             return snapshots
                     .restore(entry, indices, add)
-                    .thenCompose(
-                            change -> awaitNames(added, new CatalogEditor.Stored(change, add.indices()), timeout));
+                    .thenCompose(change -> awaitNames(added, new CatalogEditor.Stored(change, add.indices()), timeout));
         });
     }
 

@@ -2,14 +2,15 @@ package io.sluice.rest.admin.indices;
 
 import static io.sluice.rest.admin.indices.CatalogEditor.DEFAULT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.CatalogService.Change;
-import io.sluice.json.Json;
 import io.sluice.cluster.FakeView;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.runtime.Scheduler;
-
 import io.sluice.write.FakeCatalog;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
@@ -48,6 +49,21 @@ class CatalogEditorTest {
 
         assertThat(outcome.join().acknowledged()).isTrue();
         assertThat(elapsed()).isGreaterThanOrEqualTo(LEASE);
+    }
+
+    @Test
+    void aRetryThatFindsItsIndexGoneFinishesTheDeletion() {
+        var _ = catalog.update(old -> old.without(catalog.index()));
+        assertThat(catalog.current().deleted()).isNotEmpty();
+
+        var retry = editor.store(
+                new Narrowing(_ -> {
+                    throw new SluiceException(404, "index_not_found_exception", "no such index");
+                }),
+                DEFAULT_TIMEOUT);
+
+        assertThatThrownBy(retry::join).hasMessageContaining("no such index");
+        assertThat(catalog.current().deleted()).isEmpty();
     }
 
     private Duration elapsed() {
