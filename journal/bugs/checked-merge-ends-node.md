@@ -12,4 +12,4 @@
 
 **Since then.** Blocks are of 512 bytes, and a merge [keeps no inputs of norms](rot-reaches-search.md), so that limit is gone.
 
-**Test.** `RotTest.aMergeKeepsNoBlockOfTheNormsThatItHasRead`.
+**Test.** `RotTest.aMergeKeepsNoBlockOfTheNormsThatItHasRead` and `aMergeKeepsFewBlocksHoweverManyItsFields`, which holds a whole merge to the former limit.

@@ -8,4 +8,6 @@
 
 **Fix.** A query may keep 8,192, and claims them from the memory budget.
 
-**Test.** `RotTest.thatOfAQueryKeepsAndClaimsOneForEachClause`.
+**Since then.** Blocks are of 512 bytes, and [every input keeps its own](rot-reaches-search.md), so that limit is gone.
+
+**Test.** `RotTest.eachOfManyIteratorsKeepsItsBlock` and `anIteratorKeepsLittle`.

@@ -9,6 +9,8 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Damaged;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.ShardView;
+import io.sluice.index.codec.SluiceCodec;
+import io.sluice.index.codec.checked.CheckedInput;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.folder.Damage;
 import io.sluice.memory.MemoryClaim;
@@ -28,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -37,23 +40,35 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.apache.lucene.codecs.NormsProducer;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOSupplier;
 import org.junit.jupiter.api.Test;
@@ -213,6 +228,91 @@ final class RotTest {
                 }
                 assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(1_000 * 2_048);
             }
+        }
+    }
+
+    /** A query visits all its clauses for each document. One that had let go of its block would read it again, and find the rot. */
+    @Test
+    void eachOfManyIteratorsKeepsItsBlock() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, MAPPING, 1 << 30)) {
+            rig.write(index("a", "{}"), index("b", "{}"));
+            rig.publish();
+            try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
+                LeafReader segment = view.reader().leaves().getFirst().reader();
+                List<NumericDocValues> iterators = new ArrayList<>();
+                for (int i = 0; i < 1_000; i++) iterators.add(DocValues.getNumeric(segment, MetadataFields.SEQ_NO));
+                NumericDocValues unused = iterators.removeLast();
+                for (NumericDocValues iterator : iterators) firstValue(iterator);
+                long right = firstValue(iterators.getFirst());
+                ByteBuffer bytes = map(largestSegment());
+                for (int at = 0; at < bytes.limit(); at++) flip(bytes, at);
+                for (NumericDocValues iterator : iterators)
+                    assertThat(firstValue(iterator)).isEqualTo(right);
+                assertThatThrownBy(() -> firstValue(unused)).hasCauseInstanceOf(CorruptIndexException.class);
+            }
+        }
+    }
+
+    private static long firstValue(NumericDocValues values) throws IOException {
+        assertThat(values.advanceExact(0)).isTrue();
+        return values.longValue();
+    }
+
+    /** An input keeps at most one block. They are counted each time that the merge begins a file. */
+    @Test
+    void aMergeKeepsFewBlocksHoweverManyItsFields() throws IOException {
+        int segments = 4;
+        String types = "'t%1$d':{'type':'text'},'k%1$d':{'type':'keyword'},'n%1$d':{'type':'long'}";
+        try (ShardRig rig = new ShardRig(folder, "{'properties':" + manyFields(types) + "}", 1 << 30, 1)) {
+            rig.write(
+                    index("a", manyFields("'t%1$d':'one','k%1$d':'one','n%1$d':1")),
+                    index("b", manyFields("'t%1$d':'one two','k%1$d':'two','n%1$d':2")));
+            rig.publish();
+            List<Long> inputs = new ArrayList<>();
+            try (ShardView view = Objects.requireNonNull(rig.storage.acquire());
+                    Directory target = new FilterDirectory(new ByteBuffersDirectory()) {
+                        @Override
+                        public IndexOutput createOutput(String name, IOContext context) throws IOException {
+                            inputs.add(liveInputs());
+                            return super.createOutput(name, context);
+                        }
+                    };
+                    IndexWriter writer = new IndexWriter(
+                            target,
+                            new IndexWriterConfig()
+                                    .setCodec(new SluiceCodec())
+                                    .setMergeScheduler(new SerialMergeScheduler()))) {
+                CodecReader segment =
+                        (CodecReader) view.reader().leaves().getFirst().reader();
+                long before = liveInputs();
+                writer.addIndexes(Collections.nCopies(segments, segment).toArray(CodecReader[]::new));
+                assertThat(inputs).hasSizeGreaterThan(3);
+                assertThat(Collections.max(inputs) - before).isLessThan(64 + 12 * segments);
+            }
+        }
+    }
+
+    private static String manyFields(String format) {
+        return IntStream.range(0, 200).mapToObj(format::formatted).collect(Collectors.joining(",", "{", "}"));
+    }
+
+    /** The JVM collects its garbage first. */
+    private static long liveInputs() {
+        try {
+            String classes = (String) ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "gcClassHistogram",
+                            new Object[] {new String[0]},
+                            new String[] {String[].class.getName()});
+            return Pattern.compile("(\\d+) +\\d+ +" + Pattern.quote(CheckedInput.class.getName()) + "\\s")
+                    .matcher(classes)
+                    .results()
+                    .mapToLong(row -> Long.parseLong(row.group(1)))
+                    .findFirst()
+                    .orElseThrow();
+        } catch (JMException e) {
+            throw new IllegalStateException(e);
         }
     }
 
