@@ -6,13 +6,11 @@
 
 **Cause.** `OpenFilters` claimed 17 lists of 3 KB for each such clause, whatever it stood for.
 
-**Fix.** A fuzzy word is claimed by the terms that it expands to in the shard. A prefix, pattern or list of terms is claimed by those that Lucene would keep open in the worst segment.
+**Fix.** A fuzzy word is claimed by the terms that it expands to in the shard. A prefix, pattern or list of terms was at first claimed by those that Lucene would keep open in the worst segment.
 We measured what one takes: 1.3 KB in lean postings, and up to 5.7 KB in Lucene's. So the old claim was too low for large segments, and for a fuzzy word with over 16 terms.
 Each thread that helps with a count opens the filters too, unclaimed, so filters of over 4 MB are now left to one thread. We found that by reading, and could not make it end a node.
 
-**What remains.** A clause is claimed even if it is never opened, because an earlier one matched every document. So 100 filters of `w*` over 400 fields with 15 such terms each get a 413 on 1 GB, which 0.2.0 answered if the first field always matched (`known-issues/unopened-filters-refused.py`).
-The set in which Lucene gathers a pattern's other terms, up to a bit for each document, is not claimed.
+That still claimed a clause that is never opened, because an earlier one matched every document. So 100 filters of `w*` over 400 fields with 15 such terms each got a 413 on 1 GB.
+A pattern is now [claimed as it is opened](wide-clauses-end-node.md), and not estimated. A fuzzy word's terms are still claimed beforehand.
 
-**Cost.** From the ninth pattern in a search's filters on, each distinct one finds its terms twice.
-
-**Test.** `SearchMemoryTest.butNotForTermsThatTheyDoNotKeepOpen`, `aPatternTakesMoreInALargeSegment` and `filtersThatTakeMuchAreLeftToOneThread`. `soAreThoseThatStandForSeveralTerms` demanded 16 lists for a pattern with one term. It keeps its limits, on documents that have the terms.
+**Test.** `SearchMemoryTest.butNotForTermsThatTheyDoNotKeepOpen`, `aClauseThatIsNeverOpenedIsNotClaimedForItsTerms`, `aPatternTakesMoreInALargeSegment` and `filtersThatTakeMuchAreLeftToOneThread`. `soAreThoseThatStandForSeveralTerms` demanded 16 lists where Lucene opens one. It keeps its limits, with filters that differ and documents that have the terms.

@@ -6,7 +6,7 @@
 
 **Cause.** Each clause was claimed as one list of documents. Lucene opens up to 16 for a `terms`, `prefix`, `wildcard` or `regexp`, and one for each expansion of a `fuzzy`.
 
-**Fix.** Such clauses are claimed by the lists that they can open. The set in which Lucene gathers the documents of further terms, up to a bit for each of a segment's, is still not claimed. That was not tried on large segments.
+**Fix.** Such clauses are claimed by the lists that they can open. The set in which Lucene gathers the documents of further terms was [claimed later](wide-clauses-end-node.md).
 
 **Cost.** Such a filter claims up to 50 KB, and a `fuzzy` 150 KB.
 

@@ -84,9 +84,9 @@ class StoppableSearcherTest {
     @Test
     void theCopiesOfPositionsAreClaimed() throws IOException {
         AtomicLong claimed = new AtomicLong();
-        new StoppableSearcher(index(Collections.nCopies(300, "ha ho ".repeat(500))), claimed::addAndGet)
-                .search(withSynonym(Collections.nCopies(10, "ha"), "ho", 0), 300);
-        long oneDocument = 10 * 1_000 * Integer.BYTES;
+        new StoppableSearcher(index(Collections.nCopies(10, "ha ho ".repeat(50_000))), claimed::addAndGet)
+                .search(withSynonym(Collections.nCopies(10, "ha"), "ho", 0), 10);
+        long oneDocument = 10 * 100_000 * Integer.BYTES;
         assertThat(claimed.get()).isBetween(oneDocument, 3 * oneDocument);
     }
 

@@ -35,9 +35,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a node claims for the things that a search makes anew for each shard and field. */
 class SearchMemoryTest {
     private static final int SHARDS = 8;
+    private static final int BYTES_OF_A_SET = 16_000;
+    private static final String PATTERN = "{'regexp':{'title':'o.*|x%d'}}";
     private static final String WORDS = "oak desk ".repeat(500);
 
-    private final LongAdder askedForHelp = new LongAdder();
+    private long claimedWhenAskedForHelp;
     private SearchRig rig;
 
     @BeforeEach
@@ -95,14 +97,14 @@ class SearchMemoryTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            {'terms':{'brand':['a','b','c','d','e','f','g','h']}} | 8
-            {'bool':{'must_not':{'terms':{'brand':['a','b','c','d','e','f','g','h']}}}} | 8
-            {'prefix':{'brand':'a'}} | 16
-            {'wildcard':{'title':'o*k'}} | 16
-            {'prefix':{'body':'common'}} | 16
+            {'terms':{'brand':['a','b','c','d','e','f','g','h','x%d']}} | 8
+            {'bool':{'must_not':{'terms':{'brand':['a','b','c','d','e','f','g','h','x%d']}}}} | 8
+            "{'regexp':{'brand':'a.*|x%d'}}" | 16
+            "{'regexp':{'title':'o.*k|x%d'}}" | 16
+            {'range':{'body':{'gt':'common','lt':'d%d'}}} | 16
             {'fuzzy':{'title':'oak'}} | 16
             {'fuzzy':{'body':'common1'}} | 20
-            {'match_phrase_prefix':{'body':'common1 comm'}} | 20
+            {'match_phrase_prefix':{'body':{'query':'common1 comm','slop':%d}}} | 20
             """)
     void soAreThoseThatStandForSeveralTerms(String filter, int terms, @TempDir Path root) throws IOException {
         // One segment, large enough for Lucene's own postings.
@@ -110,7 +112,7 @@ class SearchMemoryTest {
         rig = new SearchRig(root, 1);
         String document = "{'brand':['b','c','d','e','f','g','h','%s'],'title':'%s','body':'%s'}"
                 .formatted("a" + words("','a%x", 15), words("o%xk ", 16), words("common%d ", 20));
-        rig.load(Collections.nCopies(9_000, document).toArray(String[]::new));
+        loadCopies(9_000, document);
         assertThat(claimedByFilters(filter)).isGreaterThan(200 * 3_000L * terms);
     }
 
@@ -133,28 +135,108 @@ class SearchMemoryTest {
     void aPatternTakesMoreInALargeSegment(@TempDir Path root) throws IOException {
         rig.close();
         rig = new SearchRig(root, 1);
-        String document = "{'title':'" + words("o%x ", 16) + "'}";
-        rig.load(document);
-        assertThat(claimedByFilters("{'prefix':{'title':'o'}}")).isBetween(200 * 16 * 1_300L, 200 * 16 * 2_500L);
-        rig.load(Collections.nCopies(9_000, document).toArray(String[]::new));
-        assertThat(claimedByFilters("{'prefix':{'title':'o'}}")).isGreaterThan(200 * 16 * 5_700L);
+        String document = "{'title':'" + words("o%x ", 15) + "'}";
+        loadCopies(1, document);
+        assertThat(claimedByFilters(PATTERN)).isBetween(200 * 16 * 1_300L, 200 * 16 * 2_500L);
+        loadCopies(9_000, document);
+        assertThat(claimedByFilters(PATTERN)).isGreaterThan(200 * 16 * 5_700L);
     }
 
     /** Each thread would open them all for itself. */
     @Test
     void filtersThatTakeMuchAreLeftToOneThread() throws IOException {
-        rig.load(Collections.nCopies(SHARDS * 4_500, "{'title':'" + words("o%x ", 16) + "'}")
+        loadCopies(SHARDS * 9_000, "{'title':'" + words("o%x ", 16) + "'}");
+        long claimed = claimedByFilters(PATTERN);
+        assertThat(claimedWhenAskedForHelp).as("before they were open").isLessThan(claimed - 200 * 16 * 1_300L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'range':{'brand':{'gte':'%1$d','lt':'9'}}}",
+                "{'regexp':{'brand':'[1-4].*|x%1$d'}}",
+                "{'terms':{'sizes':[1,2,3,4,5,6,7,8,9,10,-%1$d]}}"
+            })
+    void theSetsOfWideClausesAreClaimedForOneSegmentAtATime(String clause, @TempDir Path root) throws IOException {
+        loadLargeSegments(root);
+        String clauses = numbered(clause, 200);
+        for (String search : List.of(
+                "{'size':0,'aggs':{'a':{'filters':{'filters':[%s]}}}}",
+                "{'query':{'bool':{'minimum_should_match':2,'should':[%s]}}}"))
+            assertThat(claimedBy(search.formatted(clauses)))
+                    .isBetween(200L * BYTES_OF_A_SET, 200L * BYTES_OF_A_SET * 3);
+    }
+
+    @Test
+    void soAreThoseThatItMakesForTheCache(@TempDir Path root) throws IOException {
+        loadLargeSegments(root);
+        String filters = numbered("{'match_phrase':{'title':{'query':'oak desk','slop':%d}}}", 200);
+        String search = "{'size':0,'aggs':{'a%d':{'filters':{'filters':[" + filters + "]}}}}";
+        LuceneSearch node = new LuceneSearch(new MemoryShares(1 << 30));
+        long most = 0;
+        for (int n = 0; n < 5; n++) most = Math.max(most, claimedBy(search.formatted(n), node));
+        assertThat(most).isGreaterThan(200L * BYTES_OF_A_SET);
+    }
+
+    private void loadLargeSegments(Path root) throws IOException {
+        rig.close();
+        rig = new SearchRig(root, 2);
+        rig.load(IntStream.range(0, 2 * BYTES_OF_A_SET * Byte.SIZE)
+                .mapToObj(n -> "{'title':'oak desk','brand':'%1$d','sizes':%1$d}".formatted(n / 2 % 1_000))
                 .toArray(String[]::new));
-        claimedByFilters("{'prefix':{'title':'o'}}");
-        assertThat(askedForHelp.sum()).isZero();
+    }
+
+    @Test
+    void aClauseThatIsNeverOpenedIsNotClaimedForItsTerms() throws IOException {
+        loadCopies(
+                SHARDS,
+                "{'title':'%1$s','body':'%1$s','brand':[%2$s],'tags':[%2$s]}"
+                        .formatted(words("w%d ", 15), numbered("'w%d'", 15)));
+        String filters = numbered("{'query_string':{'query':'w*','fields':[FIELDS]}}", 200);
+        String search =
+                "{'size':0,'query':{'term':{'title':'w1'}},'aggs':{'a':{'filters':{'filters':[" + filters + "]}}}}";
+        long oneField = claimedBy(search.replace("FIELDS", "'title'"));
+        assertThat(claimedBy(search.replace("FIELDS", "'title','body','brand','tags'")))
+                .isLessThan(oneField + 200 * 3 * 15 * 1_000L);
+    }
+
+    @Test
+    void manyWidePhrasesAreCountedWithoutAllBeingOpen(@TempDir Path root) throws IOException {
+        rig.close();
+        rig = new SearchRig(root, 1);
+        rig.load(IntStream.range(0, 1_500)
+                .mapToObj(n -> (n < 1_000 ? "{'title':'all w%03d'}" : "{'title':'w%03d all'}").formatted(n % 1_000))
+                .toArray(String[]::new));
+        String filters = IntStream.range(600, 1_000)
+                .mapToObj("{'match_phrase_prefix':{'title':{'query':'all w','max_expansions':%d}}}"::formatted)
+                .collect(Collectors.joining(","));
+        String search = "{'size':0,'aggs':{'a':{'filters':{'filters':[" + filters + "]}}}}";
+        assertThat(claimedBy(search)).isBetween(100L << 20, 130L << 20);
+        assertThat(rig.node("client").search("", search).at("/aggregations/a/buckets"))
+                .map(bucket -> bucket.path("doc_count").asInt())
+                .isEqualTo(IntStream.range(600, 1_000).boxed().toList());
+    }
+
+    /** Lucene opens only one of the terms that every document has, so others follow, with a term for each filter. */
+    private void loadCopies(int copies, String document) throws IOException {
+        List<String> documents = new ArrayList<>(Collections.nCopies(copies, document));
+        String other = "{'title':'%s','body':'z','tags':'z','brand':[%s]}"
+                .formatted(words("x%d ", 200), numbered("'x%d'", 200));
+        documents.addAll(Collections.nCopies(rig.shards.size(), other));
+        rig.load(documents.toArray(String[]::new));
+    }
+
+    private static String numbered(String format, int count) {
+        return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(","));
     }
 
     private static String words(String format, int count) {
         return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining());
     }
 
+    /** Equal filters would soon share one set in the cache. */
     private long claimedByFilters(String filter) throws IOException {
-        String filters = String.join(",", Collections.nCopies(200, filter));
+        String filters = numbered(filter, 200);
         return claimedBy("{'size':0,'aggs':{'a':{'filters':{'filters':[" + filters + "]}}}}");
     }
 
@@ -175,6 +257,10 @@ class SearchMemoryTest {
     }
 
     private long claimedBy(String singleQuoted) throws IOException {
+        return claimedBy(singleQuoted, new LuceneSearch(new MemoryShares(1 << 30)));
+    }
+
+    private long claimedBy(String singleQuoted, LuceneSearch node) throws IOException {
         LongAdder claimed = new LongAdder();
         LongAccumulator brief = new LongAccumulator(Math::max, 0);
         Pulse pulse = new Pulse() {
@@ -194,7 +280,7 @@ class SearchMemoryTest {
             @Override
             public Helpers helpers() {
                 return _ -> {
-                    askedForHelp.increment();
+                    claimedWhenAskedForHelp = claimed.sum() + brief.get();
                     return false;
                 };
             }
@@ -206,9 +292,7 @@ class SearchMemoryTest {
         try {
             List<OpenShard> shards = new ArrayList<>();
             for (ShardView view : views) shards.add(new OpenShard(shards.size(), index, rig.schema, view.reader()));
-            RequestWork.reportingTo(
-                    claimed::add,
-                    () -> new LuceneSearch(new MemoryShares(1 << 30)).search(task, shards, Share.WHOLE, 10, pulse));
+            RequestWork.reportingTo(claimed::add, () -> node.search(task, shards, Share.WHOLE, 10, pulse));
         } finally {
             views.forEach(ShardView::close);
         }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.query.OpenClauses;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * The documents that frequent filters match in large segments. Lucene's own cache cannot serve a segment that has been
  * amended. This one tries the filter again on just the documents amended since. Any thread may call it.
  */
-final class FilterCache implements QueryCache {
+final class FilterCache {
     /** A filter is not cached by a search that it would make this many times slower. */
     private static final int MAX_SLOWDOWN = 10;
     /** No one entry may push out most others. */
@@ -59,9 +60,9 @@ final class FilterCache implements QueryCache {
                 .build();
     }
 
-    @Override
-    public Weight doCache(Weight weight, QueryCachingPolicy policy) {
-        return weight instanceof Cached ? weight : new Cached(weight, policy);
+    /** For one search, which holds the matches that it adds even if the cache drops them at once. */
+    QueryCache claimingIn(OpenClauses open) {
+        return (weight, policy) -> weight instanceof Cached ? weight : new Cached(weight, policy, open);
     }
 
     private void put(LiveSegment segment, Key key, FilterMatches matches) {
@@ -94,13 +95,15 @@ final class FilterCache implements QueryCache {
     private final class Cached extends ConstantScoreWeight {
         private final Weight filter;
         private final QueryCachingPolicy policy;
+        private final OpenClauses open;
         private final AtomicBoolean used = new AtomicBoolean();
         private volatile @Nullable Set<String> fields;
 
-        Cached(Weight filter, QueryCachingPolicy policy) {
+        Cached(Weight filter, QueryCachingPolicy policy, OpenClauses open) {
             super(filter.getQuery(), 1);
             this.filter = filter;
             this.policy = policy;
+            this.open = open;
         }
 
         @Override
@@ -152,7 +155,11 @@ final class FilterCache implements QueryCache {
                 public DocIdSetIterator iterator(long leadCost) throws IOException {
                     if (cost / MAX_SLOWDOWN > leadCost)
                         return uncached.get(leadCost).iterator();
-                    FilterMatches matches = FilterMatches.of(uncached.bulkScorer(), segment.maxDoc(), seqNo);
+                    FilterMatches matches = open.keepOnly(
+                            Cached.this,
+                            context,
+                            () -> FilterMatches.of(uncached.bulkScorer(), segment.maxDoc(), seqNo),
+                            FilterMatches::heapBytes);
                     put(segment, key, matches);
                     return matches.iterator();
                 }

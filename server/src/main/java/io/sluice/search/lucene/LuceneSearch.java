@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.StoredDocuments;
+import io.sluice.query.OpenClauses;
 import io.sluice.query.PhraseMemory;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.aggregation.Bucket;
@@ -29,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryCachingPolicy;
@@ -164,20 +166,25 @@ public final class LuceneSearch {
         private final Task task;
         private final SearchRequest request;
         private final Pulse pulse;
+        private final OpenClauses open;
+        private int largestSegment;
         private final Map<IndexRef, Plan> compiled = new LinkedHashMap<>();
         private final Map<Integer, Part> byRank = new LinkedHashMap<>();
 
-        /** Each helper would open them for itself, and they are claimed only once. */
+        /** They are claimed only once. Each helper would open them for itself, and each waiting shard keep its own. */
         private volatile boolean hasLargeFilters;
 
         Run(Task task, List<OpenShard> shards, Pulse pulse) {
             this.task = task;
             this.request = task.body().request();
             this.pulse = pulse;
+            this.open = new OpenClauses(pulse::beatAndHold, memory.openClauses());
             for (OpenShard shard : shards) {
-                ShardScanner scanner = new ShardScanner(shard.rank(), shard.reader(), keptHits, columns, pulse);
-                scanner.setQueryCache(filters);
+                ShardScanner scanner = new ShardScanner(shard.rank(), shard.reader(), keptHits, columns, open, pulse);
+                scanner.setQueryCache(filters.claimingIn(open));
                 scanner.setQueryCachingPolicy(frequentFilters);
+                for (LeafReaderContext segment : scanner.getLeafContexts())
+                    largestSegment = Math.max(largestSegment, segment.reader().maxDoc());
                 byRank.put(
                         shard.rank(),
                         new Part(
@@ -198,6 +205,7 @@ public final class LuceneSearch {
                 Scope scope = scope(part, query.whole, few == null ? Long.MAX_VALUE : few.size(), workspace);
                 if (few == null) census.add(part.identity, scope, query.whole, false);
                 else few.replay(aggregations.collector(scope, root), pulse);
+                if (hasLargeFilters) census.finish();
             }
             census.finish();
             if (aggregations.hasGlobal()) countGlobal(aggregations, root, workspace);
@@ -211,13 +219,18 @@ public final class LuceneSearch {
             for (Part part : byRank.values()) {
                 Query everything = part.plan.everything;
                 census.add(part.identity, scope(part, everything, Long.MAX_VALUE, workspace), everything, true);
+                if (hasLargeFilters) census.finish();
             }
             census.finish();
             root.addDocuments(matches - root.count());
         }
 
         private boolean lend(BooleanSupplier step) {
-            return !hasLargeFilters && pulse.helpers().lend(step);
+            return hasRoomForHelpers() && pulse.helpers().lend(() -> hasRoomForHelpers() && step.getAsBoolean());
+        }
+
+        private boolean hasRoomForHelpers() {
+            return !hasLargeFilters && open.bytesForAnotherThread(largestSegment) <= memory.oneHelper();
         }
 
         private Scope scope(Part part, Query counted, long candidates, Workspace workspace) {

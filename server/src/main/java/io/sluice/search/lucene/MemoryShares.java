@@ -59,6 +59,16 @@ public record MemoryShares(long heapBytes) {
         return heapBytes / 32;
     }
 
+    /** Beyond this, one thread's open clauses save memory where they can. */
+    long openClauses() {
+        return heapBytes / 16;
+    }
+
+    /** For the clauses of each thread that helps with a count. */
+    long oneHelper() {
+        return heapBytes / 256;
+    }
+
     public void requireRoomForAnswer(long bytes) {
         if (bytes > oneSearch()) {
             throw SluiceException.illegalArgument("the hits come to more than the " + (oneSearch() >> 20)

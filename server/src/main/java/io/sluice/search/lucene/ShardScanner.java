@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.error.SluiceException;
 import io.sluice.query.Expansions;
+import io.sluice.query.OpenClauses;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.search.best.Sieve;
 import io.sluice.search.best.ValueBar;
@@ -44,8 +45,8 @@ final class ShardScanner extends StoppableSearcher implements Expansions {
     private @Nullable Conjunction listedFor;
     private @Nullable Shortlist shortlist;
 
-    ShardScanner(int rank, DirectoryReader reader, Kept kept, SegmentColumns columns, Pulse pulse) {
-        super(reader, pulse::beatAndHold);
+    ShardScanner(int rank, DirectoryReader reader, Kept kept, SegmentColumns columns, OpenClauses open, Pulse pulse) {
+        super(reader, open);
         this.rank = rank;
         this.kept = kept;
         this.columns = columns;

@@ -15,7 +15,8 @@ final class MemorySharesTest {
         for (Method share : MemoryShares.class.getDeclaredMethods()) {
             boolean isCache = share.getReturnType() == long.class
                     && share.getParameterCount() == 0
-                    && !List.of("heapBytes", "oneSearch").contains(share.getName())
+                    && !List.of("heapBytes", "oneSearch", "openClauses", "oneHelper")
+                            .contains(share.getName())
                     && !share.getName().endsWith("OffHeap");
             if (isCache) kept += (long) share.invoke(new MemoryShares(heapBytes));
         }
