@@ -1,8 +1,10 @@
 package io.sluice.search;
 
 import static io.sluice.search.SearchRig.assertFails;
+import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import io.sluice.rest.RestResponse;
@@ -99,8 +101,10 @@ class SlowSearchTest {
         rig.node("b1").received.clear();
         // A copy that has not moved on needs no hold, so the calls that renew it may be lost.
         if (!changed) rig.node("a1").gate = action -> action.name().equals(QUERY) ? CompletableFuture.allOf() : end;
+        RigShard quick = rig.shards.getFirst();
+        eventually(() -> assertThat(quick.openViews()).isZero());
         CompletableFuture<RestResponse> coming = client.send("search", ONE_COPY_EACH, TWO_ROUNDS);
-        Thread.sleep(500);
+        if (changed) eventually(() -> assertThat(quick.openViews()).isPositive());
         publishIf(changed);
         Thread.sleep(4_000);
         end.complete(null);
@@ -155,6 +159,43 @@ class SlowSearchTest {
         client.catalog.onRead = () -> readers.add(Thread.currentThread().getName());
         client.search(ONE_COPY_EACH, "{'aggs':{'a':{'terms':{'field':'price'}}}}");
         assertThat(readers).anyMatch(name -> name.startsWith("schema-compiler-"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theTimeoutHoldsWhileTheGathererCompiles(boolean partial) throws Exception {
+        rig.catalog.replaceSettings("""
+                {"analysis": {"filter": {"s": {"type": "synonym", "synonyms": ["tv, telly"]}}}}""");
+        client.search(ONE_COPY_EACH, "");
+        CompletableFuture<Void> compiled = new CompletableFuture<>();
+        client.catalog.onRead = () -> {
+            if (Thread.currentThread().getName().startsWith("schema-compiler-")) compiled.join();
+        };
+        String facets = "{'aggs':{'a':{'terms':{'field':'price'}}}}";
+        try {
+            CompletableFuture<RestResponse> coming = client.send("search", ONE_COPY_EACH + "&timeout=1s&allow_partial_search_results=" + partial, facets);
+            coming.exceptionally(_ -> null).get(20, TimeUnit.SECONDS);
+            JsonNode answer = RigNode.leave(coming);
+            if (partial) assertThat(answer.path("timed_out").asBoolean()).as("%s", answer).isTrue();
+            else assertFails(answer, 503, "time");
+        } finally {
+            compiled.complete(null);
+        }
+        assertThat(client.search(ONE_COPY_EACH, facets).at("/aggregations/a/buckets")).hasSize(2);
+    }
+
+    @Test
+    void theTimeoutHoldsWhileTheGathererWaitsForAMapping() throws Exception {
+        client.catalog.holdBack();
+        rig.catalog.replaceMappings(
+                SearchRig.MAPPINGS.replace("\"title\"", "\"added\": {\"type\": \"date\"}, \"title\""));
+        rig.node("b1").gate = _ -> {
+            client.catalog.unansweredMillis = 1;
+            return CompletableFuture.allOf();
+        };
+        CompletableFuture<RestResponse> coming = client.send("search", ONE_COPY_EACH + "&timeout=1s", "{'aggs':{'a':{'terms':{'field':'added'}}}}");
+        coming.exceptionally(_ -> null).get(20, TimeUnit.SECONDS);
+        assertFails(RigNode.leave(coming), 503, "time");
     }
 
     private static String idOf(JsonNode page) {

@@ -1,5 +1,6 @@
 package io.sluice.search.answer;
 
+import java.util.concurrent.TimeUnit;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
@@ -15,13 +16,16 @@ import io.sluice.search.serve.Lane;
 import io.sluice.shard.Freshness;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a search and makes its answer. Any thread may call it, and no call blocks. */
 public final class Answers {
     /** A larger answer is not rendered on the network thread that its last part arrived on. */
     private static final long MAX_INLINE_BYTES = 256 << 10;
+
+    /** Partial results come when no time is left, and most mappings are ready in less than this. */
+    private static final long LEAST_WAIT_MILLIS = 250;
 
     private final Gatherer gatherer;
     private final CatalogService catalog;
@@ -46,12 +50,13 @@ public final class Answers {
         Catalog resolvedBy = catalog.current();
         CompletableFuture<Gathered> found =
                 Cancellable.then(gatherer.gather(search), parts -> Renewal.of(search, parts, gatherer));
-        return Cancellable.then(Cancellable.then(found, this::withSchemasCompiled), gathered -> {
+        return Cancellable.then(Cancellable.then(found, parts -> withSchemasCompiled(search, parts)), gathered -> {
             Freshness catalogAge = renewed(readAt, resolvedBy, search);
-            Supplier<Answer> made = () -> new Answer(search, gathered, style, schemasOf(gathered), catalogAge, null);
+            Function<Gathered, Answer> made = shown -> new Answer(search, shown, style, schemasOf(shown), catalogAge, null);
             if (lacksAMappingOf(gathered))
-                return Cancellable.then(catalog.refresh().copy(), _ -> costly.submit(_ -> made.get(), () -> {}));
-            Answer answer = made.get();
+                return Cancellable.then(
+                        after(catalog.refresh(), search, gathered), shown -> costly.submit(_ -> made.apply(shown), () -> {}));
+            Answer answer = made.apply(gathered);
             return gathered.sizeBytes() <= MAX_INLINE_BYTES
                     ? CompletableFuture.completedFuture(answer)
                     : costly.submit(_ -> answer, () -> {});
@@ -59,11 +64,17 @@ public final class Answers {
     }
 
     /** This node may hold none of the shards, and so have compiled nothing. */
-    private CompletableFuture<Gathered> withSchemasCompiled(Gathered gathered) {
+    private CompletableFuture<Gathered> withSchemasCompiled(Search search, Gathered gathered) {
         if (gathered.aggregations().isEmpty()) return CompletableFuture.completedFuture(gathered);
-        return schemas.prepare(
-                        gathered.sources(), source -> source.shard().index().uuid())
-                .thenApply(_ -> gathered);
+        return after(schemas.prepare(gathered.sources(), source -> source.shard().index().uuid()), search, gathered);
+    }
+
+    /** What was found cannot be shown before the work is done. If that outlasts the timeout, every shard counts as too late. */
+    private CompletableFuture<Gathered> after(CompletableFuture<?> work, Search search, Gathered found) {
+        long waitMillis = Math.max(LEAST_WAIT_MILLIS, search.timeLeft().toMillis());
+        return Cancellable.then(
+                work.thenApply(_ -> true).completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS),
+                inTime -> inTime ? CompletableFuture.completedFuture(found) : gatherer.gather(search.outOfTime()));
     }
 
     /** A slow search outlasts the reading of the catalog that it began with. A later one will do if its indices have the same names. */
