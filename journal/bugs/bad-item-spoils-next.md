@@ -11,6 +11,6 @@ change judged it by that.
 **Fix.** When the change refuses a write that a later one builds on, it stops there, and the batch is decided again from what is now known. Writes after
 a 429 no longer add fields either, and a 404 or 409 of a write whose fields were added is reported as unfinished, like any other failure.
 
-**Cost.** One more change of the catalog for each such conflict in a batch.
+**Cost.** One more change of the catalog for each such conflict in a batch, which [proved too much](bad-items-stall-bulk.md).
 
 **Test.** `PrimaryShardTest.aWriteWhoseNewFieldIsRefusedLeavesLaterWritesToItsIdAsTheyWouldBeAlone`, `WriteMemoryTest.writesAfterARefusalAddNoField`.

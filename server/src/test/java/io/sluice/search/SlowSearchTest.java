@@ -1,10 +1,9 @@
 package io.sluice.search;
 
-import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.Waiting.eventually;
+import static io.sluice.search.SearchRig.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import io.sluice.rest.RestResponse;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -173,15 +173,20 @@ class SlowSearchTest {
         };
         String facets = "{'aggs':{'a':{'terms':{'field':'price'}}}}";
         try {
-            CompletableFuture<RestResponse> coming = client.send("search", ONE_COPY_EACH + "&timeout=1s&allow_partial_search_results=" + partial, facets);
+            CompletableFuture<RestResponse> coming = client.send(
+                    "search", ONE_COPY_EACH + "&timeout=1s&allow_partial_search_results=" + partial, facets);
             coming.exceptionally(_ -> null).get(20, TimeUnit.SECONDS);
             JsonNode answer = RigNode.leave(coming);
-            if (partial) assertThat(answer.path("timed_out").asBoolean()).as("%s", answer).isTrue();
+            if (partial)
+                assertThat(answer.path("timed_out").asBoolean())
+                        .as("%s", answer)
+                        .isTrue();
             else assertFails(answer, 503, "time");
         } finally {
             compiled.complete(null);
         }
-        assertThat(client.search(ONE_COPY_EACH, facets).at("/aggregations/a/buckets")).hasSize(2);
+        assertThat(client.search(ONE_COPY_EACH, facets).at("/aggregations/a/buckets"))
+                .hasSize(2);
     }
 
     @Test
@@ -193,7 +198,8 @@ class SlowSearchTest {
             client.catalog.unansweredMillis = 1;
             return CompletableFuture.allOf();
         };
-        CompletableFuture<RestResponse> coming = client.send("search", ONE_COPY_EACH + "&timeout=1s", "{'aggs':{'a':{'terms':{'field':'added'}}}}");
+        CompletableFuture<RestResponse> coming =
+                client.send("search", ONE_COPY_EACH + "&timeout=1s", "{'aggs':{'a':{'terms':{'field':'added'}}}}");
         coming.exceptionally(_ -> null).get(20, TimeUnit.SECONDS);
         assertFails(RigNode.leave(coming), 503, "time");
     }

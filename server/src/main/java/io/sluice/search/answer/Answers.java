@@ -1,6 +1,5 @@
 package io.sluice.search.answer;
 
-import java.util.concurrent.TimeUnit;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
@@ -16,6 +15,7 @@ import io.sluice.search.serve.Lane;
 import io.sluice.shard.Freshness;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +52,12 @@ public final class Answers {
                 Cancellable.then(gatherer.gather(search), parts -> Renewal.of(search, parts, gatherer));
         return Cancellable.then(Cancellable.then(found, parts -> withSchemasCompiled(search, parts)), gathered -> {
             Freshness catalogAge = renewed(readAt, resolvedBy, search);
-            Function<Gathered, Answer> made = shown -> new Answer(search, shown, style, schemasOf(shown), catalogAge, null);
+            Function<Gathered, Answer> made =
+                    shown -> new Answer(search, shown, style, schemasOf(shown), catalogAge, null);
             if (lacksAMappingOf(gathered))
                 return Cancellable.then(
-                        after(catalog.refresh(), search, gathered), shown -> costly.submit(_ -> made.apply(shown), () -> {}));
+                        after(catalog.refresh(), search, gathered),
+                        shown -> costly.submit(_ -> made.apply(shown), () -> {}));
             Answer answer = made.apply(gathered);
             return gathered.sizeBytes() <= MAX_INLINE_BYTES
                     ? CompletableFuture.completedFuture(answer)
@@ -66,7 +68,11 @@ public final class Answers {
     /** This node may hold none of the shards, and so have compiled nothing. */
     private CompletableFuture<Gathered> withSchemasCompiled(Search search, Gathered gathered) {
         if (gathered.aggregations().isEmpty()) return CompletableFuture.completedFuture(gathered);
-        return after(schemas.prepare(gathered.sources(), source -> source.shard().index().uuid()), search, gathered);
+        return after(
+                schemas.prepare(
+                        gathered.sources(), source -> source.shard().index().uuid()),
+                search,
+                gathered);
     }
 
     /** What was found cannot be shown before the work is done. If that outlasts the timeout, every shard counts as too late. */

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One index's mapping as a primary uses and extends it. Thread-safe. */
@@ -112,11 +112,13 @@ final class Mappings {
      * Stores new fields with one change of the catalog. Each source is parsed again with the fields of those before it,
      * so that one which they make unfit adds none of its own.
      *
-     * @param builtOn whether later writes were decided as if the one at a position succeeds. If it does not, the rest are left
-     *     for the caller to decide again.
+     * @param moreFieldsFollow whether later writes to the id at a position may add to that schema. They were decided as if it succeeds,
+     *     so if it does not, they are left for the caller to decide again. If they may add fields, so is the rest, since the first type wins.
      */
     CompletableFuture<Extended> extend(
-            Map<Integer, Decision.NeedsMapping> needs, IntPredicate builtOn, Addressing addressing) {
+            Map<Integer, Decision.NeedsMapping> needs,
+            BiPredicate<Integer, Schema> moreFieldsFollow,
+            Addressing addressing) {
         Extended outcome = new Extended(ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>());
         return catalog.update(current -> {
                     outcome.added().clear();
@@ -128,19 +130,23 @@ final class Mappings {
                         needs.keySet().forEach(position -> outcome.refused().put(position, forbidden));
                         return current;
                     }
-                    Schema schema = extend(schemas.of(index), needs, builtOn, outcome);
+                    Schema schema = extend(schemas.of(index), needs, moreFieldsFollow, outcome);
                     return outcome.added().isEmpty() ? current : current.with(index.withMappings(schema.mappings()));
                 })
                 .thenApply(_ -> outcome);
     }
 
     private static Schema extend(
-            Schema before, Map<Integer, Decision.NeedsMapping> needs, IntPredicate builtOn, Extended outcome) {
+            Schema before,
+            Map<Integer, Decision.NeedsMapping> needs,
+            BiPredicate<Integer, Schema> moreFieldsFollow,
+            Extended outcome) {
         Schema schema = before;
         Set<ObjectNode> mapped = new HashSet<>();
+        Set<String> refusedIds = new HashSet<>();
         for (Map.Entry<Integer, Decision.NeedsMapping> entry : needs.entrySet()) {
             Decision.NeedsMapping need = entry.getValue();
-            if (mapped.contains(need.addition())) continue;
+            if (mapped.contains(need.addition()) || refusedIds.contains(need.id())) continue;
             try {
                 if (DocumentParser.parse(schema, need.id(), need.source())
                         instanceof ParsedDocument.NeedsMapping still) {
@@ -150,7 +156,8 @@ final class Mappings {
                 mapped.add(need.addition());
             } catch (SluiceException e) {
                 outcome.refused().put(entry.getKey(), e);
-                if (builtOn.test(entry.getKey())) break;
+                refusedIds.add(need.id());
+                if (moreFieldsFollow.test(entry.getKey(), schema)) break;
             }
         }
         return schema;

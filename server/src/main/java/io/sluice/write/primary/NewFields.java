@@ -2,6 +2,9 @@ package io.sluice.write.primary;
 
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.ParsedDocument;
+import io.sluice.mapping.Schema;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * One batch's way through the catalog. A field cannot be taken back, and a 4xx says that nothing was changed, so a write
@@ -28,13 +32,15 @@ final class NewFields {
     private final Set<Integer> added = new HashSet<>();
     private final Map<Integer, SluiceException> refused = new HashMap<>();
     private final List<Operation> operations;
-    private final Map<String, Integer> lastPositions = new HashMap<>();
+    private final Map<String, List<Integer>> positionsById = new HashMap<>();
     private int rounds;
 
     NewFields(Mappings mappings, Scheduler scheduler, List<Operation> operations) {
         this.operations = operations;
         for (int i = 0; i < operations.size(); i++)
-            lastPositions.put(operations.get(i).id(), i);
+            positionsById
+                    .computeIfAbsent(operations.get(i).id(), _ -> new ArrayList<>(1))
+                    .add(i);
         this.mappings = mappings;
         this.scheduler = scheduler;
     }
@@ -59,20 +65,38 @@ final class NewFields {
                     });
         }
         return scheduler
-                .orTimeout(mappings.extend(needs, this::isFollowed, addressing), TIMEOUT_MILLIS)
+                .orTimeout(mappings.extend(needs, this::moreFieldsFollow, addressing), TIMEOUT_MILLIS)
                 .exceptionally(failure -> {
                     if (Failures.unwrap(failure) instanceof SluiceException known) throw known;
                     throw unfinished("the blob store has not confirmed its new fields");
                 })
                 .thenAccept(outcome -> {
                     added.addAll(outcome.added());
+                    // A round that settles a write is no sign of a mapping that keeps changing.
+                    if (!refused.keySet().containsAll(outcome.refused().keySet())) rounds--;
                     refused.putAll(outcome.refused());
                 });
     }
 
-    /** Whether a later write has the same id. */
-    private boolean isFollowed(int position) {
-        return lastPositions.getOrDefault(operations.get(position).id(), position) > position;
+    private boolean moreFieldsFollow(int position, Schema schema) {
+        return positionsById.getOrDefault(operations.get(position).id(), List.of()).stream()
+                .anyMatch(later -> later > position && mayAddFields(operations.get(later), schema));
+    }
+
+    private static boolean mayAddFields(Operation operation, Schema schema) {
+        Predicate<byte[]> hasNew =
+                source -> DocumentParser.parse(schema, operation.id(), source) instanceof ParsedDocument.NeedsMapping;
+        try {
+            return switch (operation.action()) {
+                case Operation.Index index -> hasNew.test(index.source());
+                case Operation.Update update ->
+                    hasNew.test(update.changes()) || (update.upsert() != null && hasNew.test(update.upsert()));
+                case Operation.Delete _, Operation.Get _ -> false;
+            };
+        } catch (SluiceException _) {
+            // Changes that are unfit alone may fit their document.
+            return operation.action() instanceof Operation.Update;
+        }
     }
 
     /** The reply, with an open outcome in place of each refusal that would be untrue. */

@@ -19,6 +19,7 @@ import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrimaryShardTest {
     private static final String MAPPINGS = "{'properties':{'tag':{'type':'keyword'},'price':{'type':'long'}}}";
@@ -257,5 +260,27 @@ class PrimaryShardTest {
                 .containsExactly("CREATED v1 s3 t1", "failed 400", "missing");
         assertThat(rig.catalog.index().mappings().path("properties").has("lining"))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"index", "update", "new field"})
+    void manyWritesWhoseNewFieldsAreRefusedEachFailAloneThoughTheirIdsComeAgain(String again) {
+        rig.write(index("first", "{'price':1}"));
+        List<Operation> batch = new ArrayList<>();
+        for (int n = 0; n < 20; n++) {
+            rig.write(index("b" + n, "{'price':1}"));
+            batch.add(index("a" + n, "{'size" + n + "':10}"));
+            batch.add(index("b" + n, "{'size" + n + "':'n/a'}"));
+            String mended = "{'" + (again.equals("new field") ? "note" : "size") + n + "':11}";
+            batch.add(again.equals("index") ? index("b" + n, mended) : update("b" + n, mended));
+        }
+        long before = rig.catalog.index().mappingVersion();
+        List<String> outcomes = rig.write(batch.toArray(Operation[]::new));
+        for (int i = 0; i < batch.size(); i++)
+            assertThat(outcomes.get(i))
+                    .startsWith(
+                            List.of("CREATED v1", "failed 400", "UPDATED v2").get(i % 3));
+        if (!again.equals("new field"))
+            assertThat(rig.catalog.index().mappingVersion()).isEqualTo(before + 1);
     }
 }
