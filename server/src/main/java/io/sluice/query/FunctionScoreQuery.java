@@ -3,9 +3,11 @@ package io.sluice.query;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.DoubleValuesSource;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -42,12 +44,23 @@ public final class FunctionScoreQuery extends Query {
      * how Lucene rewrites the whole, so such a query must not be taken apart.
      */
     public static boolean hasMinimum(Query query) {
+        return hasPart(query, part -> !part.keepsEveryMatch());
+    }
+
+    /** The query, such that a boost around it multiplies its final score. */
+    static Query boostedLast(Query query) {
+        return hasPart(query, part -> !part.keepsEveryMatch() || part.scoring.blend() != Scoring.Blend.MULTIPLY)
+                ? new org.apache.lucene.queries.function.FunctionScoreQuery(query, DoubleValuesSource.SCORES)
+                : query;
+    }
+
+    private static boolean hasPart(Query query, Predicate<FunctionScoreQuery> wanted) {
         var finder = new QueryVisitor() {
             boolean found;
 
             @Override
             public QueryVisitor getSubVisitor(BooleanClause.Occur occur, Query parent) {
-                found |= parent instanceof FunctionScoreQuery rescored && !rescored.keepsEveryMatch();
+                found |= parent instanceof FunctionScoreQuery rescored && wanted.test(rescored);
                 return this;
             }
 

@@ -146,7 +146,7 @@ public final class QueryCompiler {
                 new ScoreFunction.Constant(1),
                 Queries.factor(options, "negative_boost", 1));
         var scoring = new Scoring(List.of(demotion), Scoring.Fold.FIRST, Scoring.Blend.MULTIPLY, Float.MAX_VALUE);
-        return new FunctionScoreQuery(query(options.require("positive")), scoring, 0);
+        return new FunctionScoreQuery(FunctionScoreQuery.boostedLast(query(options.require("positive"))), scoring, 0);
     }
 
     /** A query of the shape {field: {options}}, or {field: value} if one option may stand alone. */
