@@ -10,4 +10,4 @@
 
 **Cost.** A byte in each report. One crowded node makes the wide shards that it follows merge more often.
 
-**Test.** `SmallReplicaIT`. Its first form, with four refreshes, passed without the fix, since those copies came back by themselves within about 30 s. It now has two, and waits for the node to have room.
+**Test.** `SmallReplicaIT`. Its first form, with four refreshes, passed without the fix, since those copies came back by themselves within about 30 s. It now has two, and waits for the node to have room. It runs 80 shards on 256 MB, and checks that every primary stays on the large node.

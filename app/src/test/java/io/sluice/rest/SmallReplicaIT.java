@@ -14,8 +14,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The segments of a wide index crowd the heap of the replicas' node, and not that of the primaries'. */
 final class SmallReplicaIT {
+    private static final String LARGE = "node-1";
     private static final String SMALL = "node-2";
-    private static final int SHARDS = 40;
+    private static final int SHARDS = 80;
+    private static final int DOCS_A_ROUND = 4 * SHARDS;
     /** Too few for a merge in any case, and enough to fill a quarter of the small heap. */
     private static final int ROUNDS = 2;
 
@@ -25,7 +27,7 @@ final class SmallReplicaIT {
     private static Member sized(Member member) {
         if (member.role() != Member.Role.NODE) return member;
         Map<String, String> environment = new HashMap<>(member.environment());
-        environment.put("SLUICE_HEAP", member.name().equals(SMALL) ? "128m" : "1g");
+        environment.put("SLUICE_HEAP", member.name().equals(SMALL) ? "256m" : "2g");
         return new Member(
                 member.name(),
                 member.role(),
@@ -50,26 +52,43 @@ final class SmallReplicaIT {
                  "mappings": {"properties": %s}}""".formatted(SHARDS, everyField("{\"type\":\"keyword\"}")));
         cluster.awaitGreen();
         cluster.kill(SMALL);
-        eventually(() -> assertThat(cluster.primaryOf("items", 0)).isNotEqualTo(SMALL));
+        eventually(this::everyPrimaryIsOnTheLargeNode);
         cluster.start(SMALL);
         cluster.awaitGreen();
+        everyPrimaryIsOnTheLargeNode();
 
-        String bulk = ("{\"index\":{}}\n" + everyField("\"x\"") + "\n").repeat(3 * SHARDS);
-        for (int round = 0; round < ROUNDS; round++)
-            assertThat(cluster.callOn("node-1", "POST", "/items/_bulk?refresh=true", bulk)
+        String document = everyField("\"x\"");
+        for (int round = 0; round < ROUNDS; round++) {
+            String bulk = IntStream.range(round * DOCS_A_ROUND, (round + 1) * DOCS_A_ROUND)
+                    .mapToObj(id -> "{\"index\":{\"_id\":\"" + id + "\"}}\n" + document + "\n")
+                    .collect(Collectors.joining());
+            assertThat(cluster.callOn(LARGE, "POST", "/items/_bulk?refresh=true", bulk)
                             .ok()
                             .path("errors")
                             .asBoolean())
                     .isFalse();
+        }
 
         eventually(() -> {
-            cluster.callOn("node-1", "POST", "/items/_refresh", "").ok();
+            cluster.callOn(LARGE, "POST", "/items/_refresh", "").ok();
+            // First, since a node that has yet to open the segments has room too.
+            assertThat(cluster.callOn(LARGE, "GET", "/items/_count?preference=_only_nodes:" + SMALL, "")
+                            .json()
+                            .path("count")
+                            .asInt())
+                    .isEqualTo(ROUNDS * DOCS_A_ROUND);
             assertThat(cluster.get("/_cluster/health").body()).contains("green").doesNotContain("open segments take");
         });
-        eventually(() -> assertThat(cluster.callOn("node-1", "GET", "/items/_count?preference=_only_nodes:" + SMALL, "")
-                        .json()
-                        .path("count")
-                        .asInt())
-                .isEqualTo(ROUNDS * 3 * SHARDS));
+        everyPrimaryIsOnTheLargeNode();
+    }
+
+    /** One on the small node would merge for its own sake. */
+    private void everyPrimaryIsOnTheLargeNode() {
+        assertThat(cluster.get("/_cat/shards/items?format=json").ok())
+                .filteredOn(copy -> copy.path("prirep").asText().equals("p"))
+                .map(copy ->
+                        copy.path("state").asText() + " on " + copy.path("node").asText())
+                .hasSize(SHARDS)
+                .containsOnly("STARTED on " + LARGE);
     }
 }
