@@ -9,17 +9,19 @@ from harness import CONTROL, QUICK, Cluster, verdict
 
 with Cluster("--nodes", 2, *QUICK) as c:
     c.green()
+    turned = {"quirks": [] if CONTROL else ["ignoredConditions"]}
     delayed = {
         "clients": ["node-1"],
         "methods": ["PUT"],
         "keyPattern": "^catalog$",
-        "errorRate": 1,
+        "hold": True,
     }
-    c.faults({"rules": [delayed]})
+    # A held write keeps the quirks of the rule that held it.
+    c.faults({"rules": [{**delayed, **turned}]})
     late = c.in_background("PUT", "/late?wait_for_active_shards=0", node="node-1")
     time.sleep(2)
     c.ok("PUT", "/items/_doc/1", {}, node="node-2")
-    c.faults({"quirks": [] if CONTROL else ["ignoredConditions"]})
+    c.faults(turned)
     late.result()
     c.faults({})
     c.down()

@@ -8,6 +8,8 @@
 
 **Fix.** Only the primary's own node starts those. For a replica it merges segments under 4 MB.
 
+We suspected the same of deletes, which a full node still takes. But a delete makes no segment. On a full node, 40 deletes with a refresh each, in a shard with 22 MB of random bytes, uploaded 0.8 MB in all.
+
 **Cost.** A full replica still has up to 4 MB rewritten at each flush.
 
 **Test.** `CrowdingMergePolicyTest`.

@@ -10,6 +10,8 @@
 
 **Cost.** Writes are still slow during those 15 s, and recover over the next 30: in three spans of 15 s they ran at 1.4, 3.0 and 5.3 a second, against 8.7 before the fault. Under a cap so low that 15 s of giving way bring no proof, a copy may wait 105 s longer for one.
 
-Part of that drop may not be due to the replica. With one client, writes fell to a third within 45 s under the general refusals alone, and about as far with the replica refused too.
+Most of that drop comes from the general refusals. With 22% of all requests refused, one client made 379 writes in 270 s, and the slowest took 1.4 s. With its replica refused too it made 320, and the slowest, in one of those spans, took 6.2 s. None failed. That is one run each.
+
+The spans stay. From outside, a node that is refused for its own reasons looks like one under a cap that a writer's pause would relieve, and only trying tells them apart.
 
 **Test.** `ProofsTest.aCopyThatStaysWithoutAProofAsksItsWriterForRoomOnlyNowAndThen`.

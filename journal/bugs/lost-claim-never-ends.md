@@ -6,8 +6,8 @@
 
 **Cause.** A conditional write is sent until its condition decides it. One that always fails never gets that far. So the node kept its role for the shard, and with it its copy.
 
-**Fix.** While a claim keeps failing, the node reads the record after each try. Bytes that are neither the old ones nor its own mean that it has lost, as they do after a 412. A try that lands later fails its condition.
+**Fix.** Any conditional write that keeps failing reads its key before each try. If the key has been written, that counts as a 412, and the bytes say who won. If the read fails too, the write goes on.
 
-**Cost.** One read for each failed try from the third. A store that is only busy gets none.
+**Cost.** One read, of at most about 0.5 s, before each try after the third failure. A store that is only busy gets none.
 
-**Test.** `FailedPrimaryTest.aClaimThatKeepsFailingEndsOnceAnotherNodeHasTheTerm`. `PartialStoreIT.aNewShardLeavesANodeThatCannotClaimItAndTheOtherPrimariesStay` requires green under the fault again.
+**Test.** `StuckConditionalWriteTest`, `FailedPrimaryTest.aClaimThatKeepsFailingEndsOnceAnotherNodeHasTheTerm`. `PartialStoreIT.aNewShardLeavesANodeThatCannotClaimItAndTheOtherPrimariesStay` requires green under the fault again.

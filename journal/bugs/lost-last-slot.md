@@ -17,6 +17,8 @@ An independent test of this put a bucket back by a minute, and the takeover wrot
 | An empty slot after the last, or the count in the head | More requests, and a store that loses its newest writes loses that one first |
 | Telling the replicas | A shard may have none, and a writer may have dozens |
 | Waiting for a witness before the acknowledgment | Writes would wait for other nodes, and a node alone could take none |
+| A takeover that waits until a witness answers | A shard would never open after the loss of those three nodes, though its bucket is whole. Disks would no longer be caches |
+| A witness that speaks up when it returns | The slot holds the seal by then, and the shard has gone on without those writes. It could only warn |
 
 **What remains.** No witness that heard of the slot answers within 0.5 s: all three are down, cut off or wiped, or a power cut took the note, which is not synced. With the bucket and those disks gone, nothing in the system differs from a crash, so no fix exists.
 `verify` reads only the bucket, and sees the loss once a takeover has marked it.

@@ -10,9 +10,12 @@
 
 **Fix.** Conditions decide something only where two nodes contest a key. So a node races four PUTs just before it changes the catalog or seals a writer, and sends nothing if two win. The controller also creates a key and has each node that joins try the same, which a node at another site is allowed to. Our first version let a node with the wrong bucket, in its few seconds before it is expelled, stop the whole cluster's writes; `PartialStoreIT` showed it. Only a node of the same cluster now answers.
 
+That left a write that kept failing. It was sent again for up to 30 s after its test, over whatever another node had stored meanwhile. From its third failure it now [reads the key before each try](lost-claim-never-ends.md). The case of a catalog that fails until the store turns lost its document before, and kept it in three runs of three.
+
 **What remains.** A test speaks for the instant at which it ran. A write that is on its way as the store turns is judged by the unsafe store, and so is one of a deposed writer that wakes later. A race is a sample, so a store that only sometimes fails can pass it: MinIO with two pools, or an old one without a read quorum.
 Reading back after the write does not help, since the loser's bytes are gone by then and its client has its answer. Only agreement that does not use the store's conditions would close this, and the design has none: that is what lets the coordinator be wrong or down.
+The node whose catalog was replaced could store its change again. But it may be gone by then, and both changes were acknowledged and may conflict, as two indices of one name do.
 
 **Cost.** Five requests and a round trip, at most 0.5 s, for each change of the catalog and each failover. Three requests for each node that joins.
 
-**Test.** `StoreTurnsUnsafeIT`, `ConditionWatchTest`. `known-issues/store-turns-unsafe.py` and `store-turns-under-a-write.py` show what remains.
+**Test.** `StoreTurnsUnsafeIT`, `ConditionWatchTest`, `StuckConditionalWriteTest`. `known-issues/store-turns-unsafe.py` and `store-turns-under-a-write.py` show what remains.

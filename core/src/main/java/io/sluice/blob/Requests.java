@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -24,6 +25,7 @@ public final class Requests {
 
     static final int KEYS_PER_DELETE = 1_000;
     private static final long ODD_REFUSAL_PAUSE_MILLIS = 250;
+    private static final long LOOK_PATIENCE_MILLIS = 500;
 
     private final Fibers fibers;
     private final Sender sender;
@@ -196,7 +198,7 @@ public final class Requests {
         while (true) {
             String refusal;
             try {
-                return new Outcome.Won(sender.send(oddRefusals.errand(), hedge(look), put));
+                return new Outcome.Won(sender.send(oddRefusals.errand(), hedge(look), () -> failIfDecided(key, condition), put));
             } catch (BlobException e) {
                 if (!deniesCondition(e)) throw e;
                 refusal = e.kind() == BlobException.Kind.NOT_FOUND ? "404" : "412";
@@ -217,6 +219,22 @@ public final class Requests {
                             BlobException.Kind.REFUSED, "PUT " + key + " got a " + refusal + ", though " + what, null));
             sender.pause(ODD_REFUSAL_PAUSE_MILLIS);
         }
+    }
+
+    /**
+     * A write that keeps failing never gets as far as its condition, so only a read shows that it no longer holds. If the read
+     * fails too, the write goes on without it.
+     */
+    private void failIfDecided(String key, Condition condition) {
+        long deadline = fibers.millis() + LOOK_PATIENCE_MILLIS;
+        Blob stored;
+        try {
+            stored = givingUp(GiveUp.AT_ONCE).onlyWhile(() -> fibers.millis() < deadline).get(key);
+        } catch (BlobException | CancellationException _) {
+            return;
+        }
+        if (stored != null && !condition.equals(new Condition.Matches(stored.etag())))
+            throw new BlobException(BlobException.Kind.CONDITION_FAILED, key + " has been written", null);
     }
 
     private <T> @Nullable Hedge<T> hedge(@Nullable Function<BlobStore, CompletableFuture<T>> look) {

@@ -44,8 +44,16 @@ record Sender(
         return send(errand, null, request);
     }
 
-    /** Throws a {@link BlobException} of kind NOT_FOUND, CONDITION_FAILED or LOCAL, or the one at which it gave up. */
     <T> T send(Errand errand, @Nullable Hedge<T> hedge, Function<BlobStore, CompletableFuture<T>> request) {
+        return send(errand, hedge, () -> {}, request);
+    }
+
+    /**
+     * Throws a {@link BlobException} of kind NOT_FOUND, CONDITION_FAILED or LOCAL, or the one at which it gave up.
+     *
+     * @param whileStuck runs before each try of a request that keeps failing, and may end it by throwing
+     */
+    <T> T send(Errand errand, @Nullable Hedge<T> hedge, Runnable whileStuck, Function<BlobStore, CompletableFuture<T>> request) {
         // Bulk transfers may take any time; the client ends those that stall.
         long patience = priority == Priority.URGENT
                 ? URGENT_PATIENCE_MILLIS + errand.bytes() / SLOW_BYTES_PER_MILLI
@@ -55,6 +63,7 @@ record Sender(
         int refusals = 0;
         try (Trouble trouble = watch(errand)) {
             for (int attempt = 1; ; attempt++) {
+                if (trouble.keepsFailing()) whileStuck.run();
                 BlobException failure;
                 boolean hot = refusals >= REFUSALS_OF_A_HOT_KEY;
                 try {

@@ -80,6 +80,11 @@ public final class Trouble implements AutoCloseable {
         return lastWasRefusal && errorsAmidRefusals < ERRORS_BEYOND_CHANCE;
     }
 
+    /** Whether neither chance nor a busy store explains it. */
+    boolean keepsFailing() {
+        return isOnlyThisKey() || (failures >= ERRORS_BEYOND_CHANCE && !isThrottled());
+    }
+
     private void count(String why, long nowMillis) {
         cause = why;
         if (failures++ > 0) return;

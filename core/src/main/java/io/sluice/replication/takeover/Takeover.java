@@ -1,10 +1,8 @@
 package io.sluice.replication.takeover;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
-import io.sluice.blob.GiveUp;
 import io.sluice.blob.Hedging;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
@@ -15,12 +13,10 @@ import io.sluice.format.Owner;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -120,40 +116,13 @@ public final class Takeover {
                 continue;
             }
             Owner next = new Owner(term, writer.get(), ending.base());
-            switch (replaceOwner(Keys.owner(shard), present, next.encode())) {
+            switch (requests.write(Keys.owner(shard), next.encode(), present == null ? BlobStore.Condition.ABSENT : present.unchanged())) {
                 case Requests.Outcome.Won won -> {
                     return new Won(new Stored<>(next, won.etag()), recordsOf(shard, ending));
                 }
                 case Requests.Outcome.Lost lost -> present = Stored.of(lost.stored(), Owner::decode);
             }
         }
-    }
-
-    /** A write that keeps failing never gets as far as its condition, so only a read shows that it has lost. */
-    private Requests.Outcome replaceOwner(String key, @Nullable Stored<Owner> present, byte[] next) {
-        AtomicReference<BlobStore.@Nullable Blob> rival = new AtomicReference<>();
-        GiveUp onceLost = (kind, _) -> {
-            // A store that is only busy is spared the reads.
-            boolean stuck = kind == BlobException.Kind.THROTTLED
-                    ? bucket.health().failsAlone(key)
-                    : bucket.health().isFailing(key);
-            if (stuck) rival.set(readRival(key, present, next));
-            return rival.get() != null;
-        };
-        try {
-            return requests.givingUp(onceLost)
-                    .write(key, next, present == null ? BlobStore.Condition.ABSENT : present.unchanged());
-        } catch (BlobException e) {
-            BlobStore.Blob winner = rival.get();
-            if (winner == null) throw e;
-            return new Requests.Outcome.Lost(winner);
-        }
-    }
-
-    private BlobStore.@Nullable Blob readRival(String key, @Nullable Stored<Owner> present, byte[] own) {
-        BlobStore.Blob stored = requests.get(key);
-        if (stored == null || Arrays.equals(stored.bytes(), own)) return null;
-        return present != null && present.etag().equals(stored.etag()) ? null : stored;
     }
 
     /**
