@@ -1,10 +1,16 @@
 package io.sluice.security;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -17,6 +23,8 @@ import java.util.stream.Stream;
 /** Writes the folder that {@link Security} reads. Only its owner can open what is written. */
 public final class SecurityFiles {
     private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
     private SecurityFiles() {}
 
@@ -55,6 +63,26 @@ public final class SecurityFiles {
             throw new IllegalArgumentException(
                     "a user's name has 1 to 64 letters, digits and . @ - _, and [" + name + "] does not");
         }
+        // A wrong folder gets its usual refusal before anything is made in it.
+        security.entries(Security.USERS);
+        try (FileChannel turn = FileChannel.open(lockFile(security), StandardOpenOption.WRITE);
+                FileLock _ = turn.lock()) {
+            replaceUser(security, name, role);
+        }
+    }
+
+    /** The files that it guards are replaced whole, so they cannot bear the lock. */
+    private static Path lockFile(Security security) throws IOException {
+        Path file = security.directory().resolve(".users.lock");
+        try {
+            UserPrincipal owner = Files.getOwner(security.directory().resolve(Security.USERS));
+            return Files.setOwner(Files.createFile(file, OWNER_ONLY), owner);
+        } catch (FileAlreadyExistsException _) {
+            return file;
+        }
+    }
+
+    private static void replaceUser(Security security, String name, Role role) throws IOException {
         Map<String, String> users = security.entries(Security.USERS);
         Path passwordsFile = security.directory().resolve(Security.PASSWORDS);
         Map<String, String> passwords =
@@ -82,11 +110,7 @@ public final class SecurityFiles {
     }
 
     private static void write(Path file, String text) throws IOException {
-        Path draft = Files.createTempFile(
-                file.getParent(),
-                ".new",
-                "",
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Path draft = Files.createTempFile(file.getParent(), ".new", "", OWNER_ONLY);
         Files.writeString(draft, text);
         // Root may be changing the files of the account that the nodes run as.
         if (Files.exists(file)) Files.setOwner(draft, Files.getOwner(file));

@@ -198,7 +198,8 @@ public final class Requests {
         while (true) {
             String refusal;
             try {
-                return new Outcome.Won(sender.send(oddRefusals.errand(), hedge(look), () -> failIfDecided(key, condition), put));
+                return new Outcome.Won(
+                        sender.send(oddRefusals.errand(), hedge(look), () -> failIfDecided(key, condition), put));
             } catch (BlobException e) {
                 if (!deniesCondition(e)) throw e;
                 refusal = e.kind() == BlobException.Kind.NOT_FOUND ? "404" : "412";
@@ -229,7 +230,9 @@ public final class Requests {
         long deadline = fibers.millis() + LOOK_PATIENCE_MILLIS;
         Blob stored;
         try {
-            stored = givingUp(GiveUp.AT_ONCE).onlyWhile(() -> fibers.millis() < deadline).get(key);
+            stored = givingUp(GiveUp.AT_ONCE)
+                    .onlyWhile(() -> fibers.millis() < deadline)
+                    .get(key);
         } catch (BlobException | CancellationException _) {
             return;
         }

@@ -53,7 +53,11 @@ record Sender(
      *
      * @param whileStuck runs before each try of a request that keeps failing, and may end it by throwing
      */
-    <T> T send(Errand errand, @Nullable Hedge<T> hedge, Runnable whileStuck, Function<BlobStore, CompletableFuture<T>> request) {
+    <T> T send(
+            Errand errand,
+            @Nullable Hedge<T> hedge,
+            Runnable whileStuck,
+            Function<BlobStore, CompletableFuture<T>> request) {
         // Bulk transfers may take any time; the client ends those that stall.
         long patience = priority == Priority.URGENT
                 ? URGENT_PATIENCE_MILLIS + errand.bytes() / SLOW_BYTES_PER_MILLI

@@ -116,7 +116,10 @@ public final class Takeover {
                 continue;
             }
             Owner next = new Owner(term, writer.get(), ending.base());
-            switch (requests.write(Keys.owner(shard), next.encode(), present == null ? BlobStore.Condition.ABSENT : present.unchanged())) {
+            switch (requests.write(
+                    Keys.owner(shard),
+                    next.encode(),
+                    present == null ? BlobStore.Condition.ABSENT : present.unchanged())) {
                 case Requests.Outcome.Won won -> {
                     return new Won(new Stored<>(next, won.etag()), recordsOf(shard, ending));
                 }
