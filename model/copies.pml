@@ -1,6 +1,6 @@
 /*
  * When a copy may serve: proofs, the head's list of copies, and waiting for a refresh (P2, P3, Refresh).
- * It follows HeadReader, Proofs, Copy.awaitVisible, Roster and Visibility.
+ * It follows HeadReader, Proofs, Copy.awaitVisible, Roster, Farewells and Visibility.
  *
  * One copy follows a writer and then its successor, and either may list or drop it at any time. Time moves in ticks
  * between any two steps. An age counts ticks, and stops at EXPIRED. Each BREAK_ flag removes one rule.
@@ -13,7 +13,7 @@
 #define older(a)  a = (a < EXPIRED -> a + 1 : a)
 
 typedef Head { bool sealed; byte checkpoint; bool listed; bool leaving }    /* checkpoint 0: no entry */
-typedef Writer { byte published; byte publishedAge = EXPIRED; bool listed; byte leavingAge = EXPIRED; byte answered }
+typedef Writer { byte published; byte publishedAge = EXPIRED; bool listed; byte leavingAge = EXPIRED; byte answered; bool excused }
 
 Head head[2];
 byte owner;                  /* its base is head[0] as sealed */
@@ -40,7 +40,7 @@ proctype Time() {
 #ifdef BREAK_DROPPED_COPY_NOT_WAITED_FOR
 #define may_serve (writer[me].listed)
 #else
-#define may_serve (writer[me].listed || writer[me].leavingAge != EXPIRED)
+#define may_serve (writer[me].listed || (writer[me].leavingAge != EXPIRED && !writer[me].excused))
 #endif
 
 proctype Publisher(byte me) {
@@ -72,7 +72,10 @@ proctype Publisher(byte me) {
 #else
           writer[me].leavingAge = HELD
 #endif
-       :: !writer[me].listed -> writer[me].listed = true; writer[me].leavingAge = EXPIRED
+       :: !writer[me].listed -> writer[me].listed = true; writer[me].leavingAge = EXPIRED;
+#ifndef BREAK_EXCUSE_OUTLIVES_LISTING
+          writer[me].excused = false
+#endif
        :: true
        fi
      }
@@ -128,6 +131,12 @@ proctype Prompt(byte me) {
   od
 }
 
+#ifdef BREAK_EXCUSED_BEFORE_DROPPED
+#define dropped(w) (!writer[w].listed && writer[w].leavingAge != EXPIRED)
+#else
+#define dropped(w) (!writer[w].listed && writer[w].leavingAge < EXPIRED)
+#endif
+
 proctype Reader() {
   byte seen;
   bool byOwner;
@@ -154,6 +163,8 @@ proctype Reader() {
   :: atomic {    /* one restart, on any disk */
        served == 0 && applied != 0;
        served = applied; applied = 0; floor = 0; waiting = 0; readAge = EXPIRED;
+       /* A planned stop is the worst case. */
+       writer[0].excused = dropped(0); writer[1].excused = dropped(1);
 #ifndef BREAK_PROOF_OUTLIVES_RESTART
        provenAge = EXPIRED
 #endif

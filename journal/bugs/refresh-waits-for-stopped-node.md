@@ -1,12 +1,17 @@
-# A refresh waits 10 s for a node that has stopped as planned (open)
+# A refresh waited 10 s for a node that had stopped as planned
 
 **Found by** an independent test of the operator's tools.
 
-**How it shows.** After a replica's node stops, a write with `refresh=true` or `wait_for` takes 9 to 11 s. It is saved at once, and other writes do not wait. 0.2.0 does the same.
+**How it showed.** After a replica's node stopped, a write with `refresh=true` or `wait_for` took 9 to 11 s. 0.2.0 does the same.
 
-**Cause.** A refresh promises that every copy has the write or refuses. A writer cannot tell a stopped node from one that is cut off and still serves, so it waits until any proof has run out.
+**Cause.** A refresh promises that every copy has the write or refuses. A writer could not tell a stopped node from one that is cut off and still serves, so it waited until any proof had run out.
 
-**Why it is open.** We thought through two remedies, and built neither. A farewell from the node says nothing of its next process, which may prove an older checkpoint without reaching the writer.
-A refused connection is also what a firewall gives, or a node that has come back on another port. Either would trade a wait for a stale answer.
+**Fix.** As its last step, a node stops serving and says farewell to its writers. Each stores a head that does not list it, and only then asks it whether it is still the only process with its name. If so, any later process starts from a later read of the head, which proves nothing for it. It is not waited for until a head lists it again (`Farewells`).
 
-**Test.** `known-issues/refresh-waits-for-stopped-node.py`.
+**What would not do.** A farewell alone says nothing of the node's next process, which may prove an older checkpoint without reaching the writer. A refused connection is also what a firewall gives.
+
+**What still waits.** A node that is killed or cut off, or stops with no controller, is a silent copy, as the promise says. So is one whose farewell takes over 3 s, or whose shard changes its primary in the next 10 s.
+
+**Cost.** Two new calls between nodes, and up to 3 s more for a stop.
+
+**Test.** `FarewellTest`, `PlannedStopIT`, and two more broken variants of `model/copies.pml`.

@@ -8,6 +8,7 @@ import io.sluice.replication.follow.Copy;
 import io.sluice.replication.follow.Follower;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.publish.Farewells;
 import io.sluice.replication.publish.Writer;
 import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Takeover;
@@ -59,6 +60,15 @@ public final class Replication {
                                     .string(running == null ? "" : running.id())
                                     .toBytes();
                         }));
+        node.transport()
+                .register(
+                        Messages.FAREWELL,
+                        (from, _) -> node.fibers().supply(() -> {
+                            Writer running = runningWriter();
+                            return new Encoder()
+                                    .flag(running == null || Farewells.accept(node, running, from))
+                                    .toBytes();
+                        }));
         PinRequests pins = new PinRequests(node.fibers(), shard -> {
             Writer running = runningWriter();
             return running == null ? null : running.tenure(shard);
@@ -66,6 +76,11 @@ public final class Replication {
         node.transport().register(PinnedShard.PIN, (_, request) -> node.fibers().supply(() -> pins.answer(request)));
         node.cluster().onChange(_ -> node.fibers().start(this::followLayout));
         followLayout();
+    }
+
+    /** The last step of a planned stop: see {@link Farewells}. No writer drops a node that the layout still has alive. */
+    public void leave() {
+        if (roles.isEmpty() && !node.cluster().layout().isAlive(node.name())) follower.leave();
     }
 
     /** The shard's copy on this node, if it has one. Any thread may call it. */

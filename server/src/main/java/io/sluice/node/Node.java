@@ -265,6 +265,7 @@ final class Node {
         notice.join();
         admin.stopWaiting();
         server.close();
+        fibers.run(replication::leave).join();
         cluster.close();
         transport.close();
         LOG.info("stopped");

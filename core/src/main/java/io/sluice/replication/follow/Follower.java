@@ -24,8 +24,10 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -42,6 +44,7 @@ public final class Follower {
     private static final String UNKNOWN = "";
 
     private static final long TWIN_POLL_MILLIS = 200;
+    private static final long FAREWELL_MILLIS = 3_000;
 
     private final NodeContext node;
     private final Consumer<String> onSealed;
@@ -51,6 +54,7 @@ public final class Follower {
     private final ConcurrentMap<ShardId, Copy> copies = new ConcurrentSkipListMap<>();
     private final Set<String> reading = new HashSet<>();
     private Set<ShardId> wanted = Set.of();
+    private volatile boolean stopped;
 
     /** {@code onSealed} is told of each writer whose head is found sealed. */
     public Follower(NodeContext node, Consumer<String> onSealed) {
@@ -81,7 +85,34 @@ public final class Follower {
                     copy == null || copy.awaitVisible(CheckpointId.readFrom(in), Messages.TIMEOUT.toMillis() / 2);
             return new Encoder().flag(done).toBytes();
         });
+        handle(
+                Messages.HAS_STOPPED,
+                _ -> new Encoder()
+                        .flag(stopped && !node.cluster().mayHaveTwin())
+                        .toBytes());
         node.fibers().start(this::scheduleReads);
+    }
+
+    /** Stops serving for good, and gives its writers a few seconds to take note. */
+    public void leave() {
+        stopped = true;
+        long deadline = node.now() + FAREWELL_MILLIS;
+        node.fibers()
+                .await(CompletableFuture.allOf(copies.values().stream()
+                        .flatMap(copy -> Stream.ofNullable(copy.source().writer()))
+                        .map(Keys::nodeOf)
+                        .distinct()
+                        .map(writer -> node.fibers().run(() -> sayFarewell(writer, deadline)))
+                        .toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private void sayFarewell(String writerNode, long deadline) {
+        while (node.now() < deadline) {
+            CompletableFuture<byte[]> reply =
+                    node.transport().call(writerNode, Messages.FAREWELL, Messages.EMPTY, Messages.TIMEOUT);
+            node.fibers().waitFor(reply, deadline - node.now());
+            if (reply.state() != Future.State.SUCCESS || new Decoder(reply.join()).flag()) return;
+        }
     }
 
     /** Opens and closes copies to match. */
@@ -94,7 +125,7 @@ public final class Follower {
     /** The shard's copy, if it is open. Any thread may call it. */
     public @Nullable Copy copy(ShardId shard) {
         Copy copy = copies.get(shard);
-        return copy != null && copy.isOpen() ? copy : null;
+        return copy != null && copy.isOpen() && !stopped ? copy : null;
     }
 
     /** Also true of a copy that is closing. Any thread may call it. */

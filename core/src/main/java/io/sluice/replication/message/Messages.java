@@ -16,6 +16,14 @@ public final class Messages {
     public static final Transport.Action AWAIT_VISIBLE =
             new Transport.Action("replication.visible", Transport.Lane.CONTROL);
 
+    /** From a node that stops as planned to its writers' nodes. The reply says whether that writer is done with it. */
+    public static final Transport.Action FAREWELL =
+            new Transport.Action("replication.farewell", Transport.Lane.CONTROL);
+
+    /** The reply says whether no process with the node's name serves, or will without a later read of a head. */
+    public static final Transport.Action HAS_STOPPED =
+            new Transport.Action("replication.stopped", Transport.Lane.CONTROL);
+
     /** The reply is the id of the node's running writer, or empty. */
     public static final Transport.Action WRITER_ID = new Transport.Action("replication.writer", Transport.Lane.CONTROL);
 

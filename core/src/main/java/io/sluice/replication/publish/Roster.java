@@ -8,6 +8,7 @@ import io.sluice.shard.Crowding;
 import io.sluice.shard.Freshness;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,9 +37,19 @@ final class Roster {
 
     private record Heard(CopyReport report, CheckpointId oldestInUse, long at) {}
 
+    /** One stay off the list. */
+    private static final class Absence {
+        boolean excused;
+    }
+
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Long> leavingUntil = new TreeMap<>();
     private final Map<String, Long> assignedAt = new TreeMap<>();
+    private final Map<String, Absence> absences = new HashMap<>();
+
+    /** Those that have said farewell since their last report. */
+    private final Set<String> stopping = new HashSet<>();
+
     private List<String> held = List.of();
     private List<String> wanted;
     private List<String> listed;
@@ -58,11 +69,14 @@ final class Roster {
                         || heardWithin(node, ABANDON_MILLIS, now))
                 .toList();
         wanted = held.stream()
-                .filter(node -> alive.test(node) || heardWithin(node, SILENCE_MILLIS, now))
+                .filter(node ->
+                        alive.test(node) || (heardWithin(node, SILENCE_MILLIS, now) && !stopping.contains(node)))
                 .sorted()
                 .toList();
         leavingUntil.values().removeIf(until -> until <= now);
         heard.keySet().retainAll(followers());
+        stopping.retainAll(heard.keySet());
+        absences.keySet().retainAll(leavingUntil.keySet());
     }
 
     boolean needsPublishing() {
@@ -75,6 +89,7 @@ final class Roster {
             if (!wanted.contains(node)) leavingUntil.put(node, UNTIL_PUBLISHED);
         }
         wanted.forEach(leavingUntil::remove);
+        wanted.forEach(absences::remove);
         listed = wanted;
         return listed;
     }
@@ -89,13 +104,34 @@ final class Roster {
     }
 
     void onReport(String node, CopyReport report, long now) {
+        stopping.remove(node);
         // A late report must not undo a newer one. A copy that restarts serves nothing older than it reported.
         Heard before = heard.get(node);
         boolean late = before != null && before.oldestInUse().isAfter(report.oldestInUse());
         heard.put(node, new Heard(report, before != null && late ? before.oldestInUse() : report.oldestInUse(), now));
     }
 
+    void onStopping(String node) {
+        stopping.add(node);
+    }
+
+    /** Whether a read of the head that is sent now could prove something for the node. */
+    boolean mayBeInHead(String node) {
+        return listed.contains(node) || leavingUntil.getOrDefault(node, 0L) == UNTIL_PUBLISHED;
+    }
+
+    /**
+     * For a node that the stored head does not list. Run the result on learning that it has had no proof at some time after this call.
+     * That has no effect if it was listed again meanwhile.
+     */
+    Runnable excuseFor(String node) {
+        Absence absence = absences.computeIfAbsent(node, _ -> new Absence());
+        return () -> absence.excused = true;
+    }
+
     boolean mayServe(String node, long now) {
+        Absence absence = absences.get(node);
+        if (absence != null && absence.excused) return false;
         return listed.contains(node) || leavingUntil.getOrDefault(node, now) > now;
     }
 
