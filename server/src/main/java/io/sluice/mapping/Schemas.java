@@ -203,7 +203,7 @@ public final class Schemas {
             weighedByUuid.put(index.uuid(), new Weighed(index.definition().id(), compiled.analysisBytes()));
             return compiled;
         } catch (SluiceException e) {
-            if (e.status() == 400)
+            if (e.status() == 400 || e.status() == 413)
                 refusedByUuid.put(index.uuid(), new Refused(index.definition().id(), String.valueOf(e.getMessage())));
             throw e;
         }

@@ -49,6 +49,21 @@ final class SchemasTest {
         assertThatThrownBy(() -> schemas.requireRoom(uuids, uuid -> uuid)).hasMessageContaining("11 indices");
     }
 
+    /** That it does not open is a known issue. */
+    @Test
+    void anOldMappingThatIsTooLargeForTheHeapIsReported() {
+        String name = "n".repeat(40_000);
+        ObjectNode mappings = Json.object();
+        ObjectNode fields = mappings.putObject("properties").putObject(name).putObject("properties");
+        while ((long) fields.size() * name.length() <= Runtime.getRuntime().maxMemory() / 16)
+            fields.putObject("f" + fields.size()).put("type", "long");
+        IndexMetadata old = second.withMappings(mappings);
+        catalog = catalog.with(old);
+
+        assertThatThrownBy(() -> schemas.of(old)).hasMessageContaining("too much for this node's heap");
+        assertThat(schemas.refused()).containsOnlyKeys(old);
+    }
+
     @Test
     void compiledSynonymsCountThoughTheirRulesAreShort() {
         ObjectNode settings = Json.object();
