@@ -124,9 +124,11 @@ public final class CatalogEditor {
         if (!(Failures.unwrap(failure) instanceof SluiceException refusal)
                 || (refusal.status() != 404 && !refusal.type().equals(Names.ALREADY_EXISTS))) return refused;
         List<ShardId> deleted = catalogs.current().deleted();
-        return catalogs.update(UnaryOperator.identity())
-                .thenCompose(_ ->
-                        deleted.isEmpty() ? refused : catalogs.retire(deleted).thenCompose(_ -> refused));
+        return catalogs.update(UnaryOperator.identity()).thenCompose(told -> {
+            boolean knownToAll = told.acknowledged() && !told.missesAbsent() && catalogs.knowsMembers();
+            if (knownToAll || deleted.isEmpty() || refusal.status() != 404) return refused;
+            return catalogs.retire(deleted).thenCompose(_ -> refused);
+        });
     }
 
     /**

@@ -15,8 +15,11 @@ import io.sluice.write.FakeCatalog;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CatalogEditorTest {
     private static final Duration LEASE = Duration.ofMillis(CatalogService.LEASE_MILLIS);
@@ -51,10 +54,17 @@ class CatalogEditorTest {
         assertThat(elapsed()).isGreaterThanOrEqualTo(LEASE);
     }
 
-    @Test
-    void aRetryThatFindsItsIndexGoneFinishesTheDeletion() {
+    @ParameterizedTest
+    @CsvSource({"false, false, true", "true, true, true", "true, false, false"})
+    void aRetryThatFindsItsIndexGoneTellsAllOrFinishesTheDeletion(
+            boolean acknowledged, boolean missesAbsent, boolean retires) {
         var _ = catalog.update(old -> old.without(catalog.index()));
         assertThat(catalog.current().deleted()).isNotEmpty();
+        AtomicBoolean told = new AtomicBoolean();
+        catalog.telling = () -> {
+            told.set(true);
+            return new Change(acknowledged, missesAbsent);
+        };
 
         var retry = editor.store(
                 new Narrowing(_ -> {
@@ -63,7 +73,8 @@ class CatalogEditorTest {
                 DEFAULT_TIMEOUT);
 
         assertThatThrownBy(retry::join).hasMessageContaining("no such index");
-        assertThat(catalog.current().deleted()).isEmpty();
+        assertThat(told).isTrue();
+        assertThat(catalog.current().deleted().isEmpty()).isEqualTo(retires);
     }
 
     private Duration elapsed() {
