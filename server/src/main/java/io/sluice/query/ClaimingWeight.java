@@ -68,8 +68,12 @@ final class ClaimingWeight extends FilterWeight {
             // Their text says what they take.
             case TermQuery _, SynonymQuery _, PhraseQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ -> false;
             // Their clauses claim for themselves.
-            case BooleanQuery _, DisjunctionMaxQuery _, ConstantScoreQuery _, FilterClause _, FunctionScoreQuery _ ->
-                false;
+            case BooleanQuery _,
+                    DisjunctionMaxQuery _,
+                    ConstantScoreQuery _,
+                    FilterClause _,
+                    FurtherReading _,
+                    FunctionScoreQuery _ -> false;
             case BoostQuery boosted -> mayTakeMuch(boosted.getQuery());
             default -> true;
         };

@@ -8,11 +8,9 @@ import io.sluice.mapping.field.MappedText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -21,6 +19,7 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
@@ -112,18 +111,21 @@ final class FieldQueryBuilder extends QueryBuilder {
     }
 
     private @Nullable Query phrase(String text, @Nullable WordGraph graph, @Nullable IndexedText indexed, int slop) {
-        Set<@Nullable Query> phrases = new LinkedHashSet<>();
-        if (graph != null) phrases.add(phraseOf(graph, slop));
         // Documents that were indexed through such filters have the positions of the spoiled graph.
-        if (graph == null || (field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer())))
-            phrases.add(super.createFieldQuery(analyzer, BooleanClause.Occur.MUST, field.name(), text, true, slop));
+        boolean asLucene =
+                graph == null || (field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer()));
+        Query mended = graph != null && asLucene ? matcher.scope().further(() -> phraseOf(graph, slop)) : null;
+        Query usual = graph != null && !asLucene
+                ? phraseOf(graph, slop)
+                : super.createFieldQuery(analyzer, BooleanClause.Occur.MUST, field.name(), text, true, slop);
+        List<Query> any = new ArrayList<>();
+        if (usual != null) any.add(usual);
+        if (mended != null && !mended.equals(usual)) any.add(new FurtherReading(mended));
+        if (any.isEmpty()) return null;
         PhraseQuery own = indexed == null || indexed.isFoundByPhrase(slop) ? null : asIndexed(indexed);
-        if (own != null && phrases.stream().anyMatch(Objects::nonNull) && !phrases.contains(own)) {
-            matcher.scope().countClause();
-            phrases.add(Queries.boost(own, asOneWord(own)));
-        }
-        List<Query> any = phrases.stream().filter(Objects::nonNull).toList();
-        return any.isEmpty() ? null : Queries.best(any, 0);
+        if (own != null && !own.equals(usual) && !own.equals(mended))
+            any.add(Queries.boost(new FurtherReading(own), asOneWord(own)));
+        return Queries.best(any, 0);
     }
 
     private @Nullable Query words(
@@ -143,12 +145,17 @@ final class FieldQueryBuilder extends QueryBuilder {
         List<Query> any = new ArrayList<>();
         for (Wording way : ways) any.add(queryOf(way, phrases, 0));
         if (phrases && field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer())) {
-            for (Wording way : ways) {
+            for (int i = 0; i < ways.size(); i++) {
+                Wording way = ways.get(i);
                 // What stood in a gap is not known, and the words would close up without it.
                 if (way.words() < 2 || way.words() < way.end() - way.start()) continue;
                 IndexedText indexed = IndexedText.of(way, words, matcher.scope().meter());
                 PhraseQuery torn = ways.stream().anyMatch(indexed::has) ? null : asIndexed(indexed);
-                if (torn != null) any.add(Queries.boost(torn, asOneWord(torn)));
+                if (torn == null) continue;
+                // Beside its way it would count, once Lucene has made one list of all optional clauses.
+                any.set(
+                        i,
+                        Queries.best(List.of(any.get(i), Queries.boost(new FurtherReading(torn), asOneWord(torn))), 0));
             }
         }
         return any;
@@ -156,10 +163,14 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     private @Nullable PhraseQuery asIndexed(IndexedText indexed) {
         PhraseQuery phrase = group.size() == 1 && hasPositions(field) ? indexed.exactly() : null;
-        int terms = phrase == null ? 0 : phrase.getTerms().length;
-        for (int number = 1; number <= terms; number++)
-            matcher.scope().phrases().onToken(number, 1, 1);
-        return phrase;
+        if (phrase == null) return null;
+        QueryScope scope = matcher.scope();
+        return scope.further(() -> {
+            scope.countClause();
+            for (int number = 1; number <= phrase.getTerms().length; number++)
+                scope.phrases().onToken(number, 1, 1);
+            return phrase;
+        });
     }
 
     /** The boost with which a text as indexed adds hits, and leaves the scores of the others. */
@@ -320,7 +331,8 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     private Query asPrefix(Query lastWord) {
         if (lastWord.equals(lastTermQuery)) return Patterns.prefix(field, lastTerm);
-        boolean synonymPhrases = lastWord instanceof BooleanQuery && getAutoGenerateMultiTermSynonymsPhraseQuery();
+        boolean synonymPhrases = (lastWord instanceof BooleanQuery || lastWord instanceof DisjunctionMaxQuery)
+                && getAutoGenerateMultiTermSynonymsPhraseQuery();
         return synonymPhrases ? PhrasePrefixQuery.from(lastWord, matcher.maxExpansions()) : lastWord;
     }
 

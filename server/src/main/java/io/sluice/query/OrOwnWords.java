@@ -34,7 +34,17 @@ final class OrOwnWords extends Query {
     }
 
     private Query plain() {
-        return ownAddsNothing() ? usual : Queries.best(List.of(usual, Queries.boost(own, ownBoost)), 0);
+        return asksForMoreWordsThanItHas() || ownAddsNothing()
+                ? usual
+                : Queries.best(List.of(usual, Queries.boost(new FurtherReading(own), ownBoost)), 0);
+    }
+
+    /** No minimum applies to a phrase, so that would still match. */
+    private boolean asksForMoreWordsThanItHas() {
+        return own instanceof PhraseQuery
+                && usual instanceof BooleanQuery words
+                && words.getMinimumNumberShouldMatch()
+                        > words.getClauses(BooleanClause.Occur.SHOULD).size();
     }
 
     /** So it is if any one word will do, and each hit of the own words has such a word. */

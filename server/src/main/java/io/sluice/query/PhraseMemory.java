@@ -43,6 +43,11 @@ public final class PhraseMemory {
         hasGraph |= positions > 1;
     }
 
+    /** For terms that the limit on clauses does not bound. */
+    void onFurtherTerms(int count) {
+        bytes += (long) count * BYTES_FOR_A_TERM;
+    }
+
     /** Those that are in no count of bytes, and are not the first of their clause. */
     int freeTerms() {
         return freeTerms;

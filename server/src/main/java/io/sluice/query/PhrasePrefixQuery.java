@@ -1,7 +1,9 @@
 package io.sluice.query;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -10,7 +12,6 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
-import org.apache.lucene.queries.spans.SpanNearQuery;
 import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
@@ -74,6 +75,9 @@ public final class PhrasePrefixQuery extends Query {
             case BoostQuery boosted -> {
                 return Queries.boost(from(boosted.getQuery(), maxExpansions), boosted.getBoost());
             }
+            case FurtherReading further -> {
+                return new FurtherReading(from(further.query(), maxExpansions));
+            }
             default -> {
                 return query;
             }
@@ -116,28 +120,19 @@ public final class PhrasePrefixQuery extends Query {
      */
     Query unexpanded() {
         Term[][] words = phrase.getTermArrays();
-        int[] positions = phrase.getPositions();
-        if (positions[0] == positions[words.length - 1])
-            return Queries.any(Arrays.stream(words[words.length - 1])
-                    .<Query>map(PrefixQuery::new)
-                    .toList());
-        // A sloppy phrase may close the gaps of its stop words, and have its words in another order.
-        boolean exact = phrase.getSlop() == 0;
-        int gaps = positions[words.length - 1] - positions[0] - (words.length - 1);
-        var near = new SpanNearQuery.Builder(words[0][0].field(), exact)
-                .setSlop(exact ? 0 : Math.clamp((long) phrase.getSlop() + gaps, 0, Integer.MAX_VALUE));
+        if (words.length == 1)
+            return Queries.any(
+                    Arrays.stream(words[0]).<Query>map(PrefixQuery::new).toList());
         int terms = Arrays.stream(words).mapToInt(forms -> forms.length).sum();
         int endings = 1 + Math.max(0, IndexSearcher.getMaxClauseCount() - terms) / words[words.length - 1].length;
-        for (int i = 0; i < words.length; i++) {
-            if (exact && i > 0 && positions[i] - positions[i - 1] > 1) near.addGap(positions[i] - positions[i - 1] - 1);
-            boolean last = i == words.length - 1;
-            // Spans cannot overlap, and a text as indexed has several terms at one position.
-            if (!last && positions[i + 1] == positions[i]) continue;
-            near.addClause(new SpanOrQuery(Arrays.stream(words[i])
+        List<SpanQuery> spans = new ArrayList<>();
+        for (Term[] forms : words) {
+            boolean last = spans.size() == words.length - 1;
+            spans.add(new SpanOrQuery(Arrays.stream(forms)
                     .map(term -> last ? firstEndings(term, endings) : new SpanTermQuery(term))
                     .toArray(SpanQuery[]::new)));
         }
-        return near.build();
+        return PhraseSpans.of(spans, phrase.getPositions(), phrase.getSlop());
     }
 
     /** Stands for the first terms, in their order, that start with the prefix. */

@@ -6,6 +6,7 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
+import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.IndexSearcher;
@@ -16,11 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class QueryScope {
     private static final int MAX_TEXT_LENGTH = 32_000;
 
+    /** Room for all the {@link FurtherReading}s of a query that has as many clauses as it may. */
+    private static final int MAX_FURTHER_CLAUSES = 4_096;
+
     private final Schema schema;
     private final long nowMillis;
     private final Meter meter = Meter.forTexts(RequestWork::claim);
     private boolean usedNow;
     private int clauses;
+    private int furtherClauses;
+    private int unclaimedFurtherLists;
+    private boolean inFurtherReading;
     private long automatonBytes;
     private final PhraseMemory phrases = new PhraseMemory();
 
@@ -83,7 +90,32 @@ final class QueryScope {
 
     /** Called before each leaf is built, so that an oversized query is refused before it takes time or memory. */
     void countClause() {
-        if (++clauses > IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
+        if (inFurtherReading) furtherClauses++;
+        else clauses++;
+        int most = IndexSearcher.getMaxClauseCount();
+        if (clauses > most || furtherClauses > (spelledOut ? most : MAX_FURTHER_CLAUSES))
+            throw new IndexSearcher.TooManyClauses();
+        claimFurtherLists();
+    }
+
+    /** Builds the query of a {@link FurtherReading}, whose clauses are counted apart. */
+    <T extends @Nullable Query> T further(Supplier<T> reading) {
+        int before = lists();
+        inFurtherReading = true;
+        try {
+            return reading.get();
+        } finally {
+            inFurtherReading = false;
+            unclaimedFurtherLists += lists() - before;
+            claimFurtherLists();
+        }
+    }
+
+    /** They are free only while the limit on clauses would have had room for them. */
+    private void claimFurtherLists() {
+        if (clauses + furtherClauses <= IndexSearcher.getMaxClauseCount()) return;
+        phrases.onFurtherTerms(unclaimedFurtherLists);
+        unclaimedFurtherLists = 0;
     }
 
     /**
@@ -101,7 +133,7 @@ final class QueryScope {
 
     /** About how many lists of documents the query reads at once, apart from those of long phrases. */
     int lists() {
-        return clauses + phrases.freeTerms();
+        return clauses + furtherClauses + phrases.freeTerms();
     }
 
     PhraseMemory phrases() {

@@ -61,7 +61,7 @@ public final class WantedText extends QueryVisitor {
 
     @Override
     public QueryVisitor getSubVisitor(Occur occur, Query parent) {
-        if (isPhrase(parent)) parts.add(parent);
+        if (isPhrase(parent)) parts.add(parent instanceof PhraseQuery phrase ? PhraseSpans.ifStacked(phrase) : parent);
         return occur == Occur.MUST_NOT || isPhrase(parent) ? EMPTY_VISITOR : this;
     }
 

@@ -189,6 +189,28 @@ class HighlightTest {
                 .containsExactly(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            match_phrase        | wi-fi router     | wi fi router, red <em>wi-fi</em> <em>router</em> for sale
+            match_phrase_prefix | wi-fi rou        | wi fi router, red <em>wi-fi</em> <em>router</em> for sale
+            match_phrase        | wi-fi router     | wi fi router or <em>wi-fi</em> <em>router</em> or wi-fi hub
+            match_phrase        | wi-fi for sale   | sale or <em>wi-fi</em> on <em>sale</em>
+            match_phrase_prefix | wi-fi and usb-c  | usb-c or <em>wi-fi</em> and <em>usb-c</em>
+            """)
+    void aPhraseThatIsFoundAsItWasIndexedIsMarkedThereOnly(String type, String phrase, String expected)
+            throws IOException {
+        String settings = """
+                {'analysis':{'filter':{'parts':{'type':'word_delimiter_graph','preserve_original':true}},
+                  'analyzer':{'default':{'tokenizer':'whitespace','filter':['parts','flatten_graph','stop']},
+                    'default_search':{'tokenizer':'whitespace','filter':['stop']}}}}""";
+        Schema schema =
+                Schema.of((ObjectNode) json(settings), (ObjectNode) json("{'properties':{'t':{'type':'text'}}}"));
+        JsonNode query = json("{'" + type + "':{'t':'" + phrase + "'}}");
+        String source = "{'t':'" + expected.replaceAll("</?em>", "") + "'}";
+        assertThat(marks(schema, "t", QueryCompiler.compile(schema, query, 0).query(), source))
+                .containsExactly(expected);
+    }
+
     private static List<String> marks(String settings, String mappings, String field, String word, String source)
             throws IOException {
         Schema schema = Schema.of((ObjectNode) json(settings), (ObjectNode) json(mappings));

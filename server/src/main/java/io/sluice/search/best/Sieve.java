@@ -3,6 +3,7 @@ package io.sluice.search.best;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.Position;
 import io.sluice.query.FilterClause;
+import io.sluice.query.FurtherReading;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.match.Matcher;
@@ -120,6 +121,7 @@ public final class Sieve {
             case TermInSetQuery set -> set.getTermsCount() <= MAX_TERMS_OF_A_SET;
             case ConstantScoreQuery constant -> opensCheaply(constant.getQuery());
             case FilterClause filter -> opensCheaply(filter.query());
+            case FurtherReading further -> opensCheaply(further.query());
             case BoostQuery boosted -> opensCheaply(boosted.getQuery());
             case DisjunctionMaxQuery best -> openCheaply(best);
             case BooleanQuery bool -> bool.clauses().stream().allMatch(clause -> opensCheaply(clause.query()));

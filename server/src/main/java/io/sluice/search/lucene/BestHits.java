@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.query.FurtherReading;
 import io.sluice.search.best.BestKeywords;
 import io.sluice.search.best.BestScores;
 import io.sluice.search.best.BestValues;
@@ -57,6 +58,7 @@ final class BestHits {
     private static boolean isPhrases(Query words) {
         return switch (words) {
             case PhraseQuery _ -> true;
+            case FurtherReading further -> isPhrases(further.query());
             case BoostQuery boosted -> isPhrases(boosted.getQuery());
             case DisjunctionMaxQuery best -> best.getDisjuncts().stream().allMatch(BestHits::isPhrases);
             default -> false;

@@ -2,6 +2,7 @@ package io.sluice.search.match;
 
 import io.sluice.query.FilterClause;
 import io.sluice.query.FunctionScoreQuery;
+import io.sluice.query.FurtherReading;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.Lexicon;
@@ -128,6 +129,7 @@ public final class Conditions {
             case MatchAllDocsQuery _ -> new Condition.Everything();
             case ConstantScoreQuery constant -> compile(constant.getQuery());
             case FilterClause filter -> compile(filter.query());
+            case FurtherReading further -> compile(further.query());
             case BoostQuery boosted -> compile(boosted.getQuery());
             case FunctionScoreQuery rescored when rescored.keepsEveryMatch() -> compile(rescored.query());
             case SynonymQuery synonyms ->

@@ -1,0 +1,73 @@
+package io.sluice.query;
+
+import static io.sluice.compare.Dice.json;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.mapping.Schema;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FurtherReadingTest {
+    /** Each count is the most that the clauses of the usual reading allow. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            parts flatten_graph        ; parts         ; match               ; ab-#            ; 512
+            parts flatten_graph        ; parts         ; match_phrase        ; ab-#            ; 256
+            parts flatten_graph        ; lowercase     ; match_phrase        ; ab-# hub        ; 1024
+            parts flatten_graph starts ; lowercase     ; match_phrase_prefix ; ab-# router     ; 512
+            units screens              ; units screens ; match               ; x# tv stand     ; 256
+            stop screens               ; stop screens  ; match_phrase        ; x# stand for tv ; 341
+            """)
+    void onlyTheUsualReadingUsesUpClauses(String indexing, String searching, String type, String text, int most)
+            throws IOException {
+        var index = new MemoryIndex(
+                schema(indexing, searching),
+                List.of(json("{'title': '%s'}".formatted(text.replace("#", "7"))), json("{'title': 'oak'}")));
+        assertThat(index.search(anyOf(type, text, most))).containsOnlyKeys("d0");
+        assertThat(index.count(anyOf(type, text, most))).isOne();
+        assertThatThrownBy(() -> index.search(anyOf(type, text, most + 1))).hasMessageContaining("1024");
+    }
+
+    @Test
+    void readingsBeyondTheLimitAreClaimed() {
+        Schema schema = schema("parts flatten_graph", "parts");
+        assertThat(QueryCompiler.compile(schema, anyOf("match", "ab-#", 300), 0).phraseBytes())
+                .isZero();
+        assertThat(QueryCompiler.compile(schema, anyOf("match", "ab-#", 500), 0).phraseBytes())
+                .isGreaterThan(500 * 3 * 4_000);
+    }
+
+    @Test
+    void oneWordIsNotEnoughForAMinimumOfTwo() throws IOException {
+        var index = new MemoryIndex(schema("parts flatten_graph", "parts"), List.of(json("{'title': 'wi-fi hub'}")));
+        String query = "{'match': {'title': {'query': '%s', 'minimum_should_match': 2}}}";
+        assertThat(index.count(json(query.replace("%s", "wi-fi")))).isZero();
+        assertThat(index.count(json(query.replace("%s", "wi-fi hub")))).isOne();
+    }
+
+    private static JsonNode anyOf(String type, String text, int count) {
+        return json("{'bool': {'should': %s}}"
+                .formatted(IntStream.range(0, count)
+                        .mapToObj(n -> "{'%s': {'title': '%s'}}".formatted(type, text.replace("#", "" + n)))
+                        .toList()));
+    }
+
+    private static Schema schema(String indexing, String searching) {
+        return Schema.of(
+                json("""
+                {'corrected': true, 'analysis': {'filter': {
+                   'parts': {'type': 'word_delimiter_graph', 'preserve_original': true},
+                   'starts': {'type': 'edge_ngram', 'min_gram': 1, 'max_gram': 15},
+                   'units': {'type': 'synonym_graph', 'synonyms': ['tv stand, media unit']},
+                   'screens': {'type': 'synonym_graph', 'synonyms': ['tv, television']}},
+                 'analyzer': {'default': {'tokenizer': 'whitespace', 'filter': ['%s']},
+                   'default_search': {'tokenizer': 'whitespace', 'filter': ['%s']}}}}""".formatted(indexing.replace(" ", "', '"), searching.replace(" ", "', '"))),
+                json("{'properties': {'title': {'type': 'text'}}}"));
+    }
+}
