@@ -1,11 +1,15 @@
-# A dropped node cannot return while the coordinator is down (open)
+# A dropped node could not return while the coordinator was down (partly open)
 
 **Found by** an independent test of membership.
 
-**How it shows.** A node, or one side of a partition, is out of reach for longer than `--replace-after`, and is back while the coordinator is down. It stays not ready and its copies refuse until the coordinator returns. The other nodes serve.
+**How it showed.** A node was out of reach for longer than `--replace-after`, and came back while the coordinator was down. It stayed not ready until the coordinator returned.
 
-**Cause.** A controller probes only its layout's nodes and those that the coordinator lists.
+**Cause.** A controller probed only its layout's nodes and those that the coordinator lists.
 
-**Why it is open.** No fix has been tried. The node could call the controller that the roll names. But a dropped name is free, and only the coordinator keeps two processes from taking it.
+**Fix.** A node that reads in the roll that it is dropped asks the nodes of its last layout, which pass that to the controller (`Readmission`). We had thought that only the coordinator could give out a name, but the controller can keep one that is in use for its process. It adds the node only once that answers, since a silent one would count against its majority.
 
-**Test.** `known-issues/dropped-node-needs-coordinator.py`.
+**What remains.** A node that has since followed a later controller still waits. Its layout would depose this controller, and none can be elected without the coordinator.
+
+**Cost.** One new call between nodes, once a second from a dropped one.
+
+**Test.** `ReadmissionTest`, whose `oneThatHasHadALaterControllerWaitsForTheCoordinator` asserts what remains.

@@ -54,7 +54,6 @@ public final class Membership implements Election, AutoCloseable {
     private boolean everJoined;
     private @Nullable Registration rival;
     private long rivalSinceNanos;
-    private boolean rivalReported;
     private boolean outvoted;
     private long outvotedSinceNanos;
     private boolean mixUpReported;
@@ -230,9 +229,7 @@ public final class Membership implements Election, AutoCloseable {
         } else if (!holder.equals(rival)) {
             rival = holder;
             rivalSinceNanos = System.nanoTime();
-            rivalReported = false;
-        } else if (!rivalReported && System.nanoTime() - rivalSinceNanos > NAME_WAIT_NANOS) {
-            rivalReported = true;
+        } else if (System.nanoTime() - rivalSinceNanos > NAME_WAIT_NANOS) {
             String problem = "the name [" + self.name() + "] belongs to a live node at " + holder.transportAddress()
                     + ". Give each node its own --name.";
             expel(problem);
@@ -251,7 +248,9 @@ public final class Membership implements Election, AutoCloseable {
         else expel(problem);
     }
 
+    /** The process takes seconds to stop, and must not register or be elected meanwhile. */
     private void expel(String problem) {
+        closed = true;
         if (!started.completeExceptionally(new IllegalStateException(problem))) expulsion.complete(problem);
     }
 

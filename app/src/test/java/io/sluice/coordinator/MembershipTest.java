@@ -68,6 +68,19 @@ class MembershipTest {
     }
 
     @Test
+    void anExpelledNodeDoesNotTakeItsNameBackWhileItStops() throws Exception {
+        coordinator(0, List.of());
+        Membership old = node("a", 1, 1);
+        Membership successor = node("a", 1, 2);
+        Membership other = node("b", 2, 3);
+        eventually(() -> assertThat(old.expulsion()).isDone());
+        successor.close();
+        // It would have tried again several times by then.
+        Thread.sleep(2_000);
+        eventually(() -> assertThat(other.registered()).containsOnlyKeys("b"));
+    }
+
+    @Test
     void aNodeOfAnEarlierReleaseDoesNotHoldUpTheElection() throws Exception {
         coordinator(0, List.of());
         CuratorFramework client = Session.newClient("127.0.0.1:" + ports.first(), null);

@@ -11,6 +11,8 @@ final class Actions {
     static final Action PROBE = control("probe");
     /** To the controller: probe me now. Reports then all travel one way, in order. */
     static final Action NUDGE = control("nudge");
+    /** From a dropped node, by way of any other, to the controller: see {@link Readmission}. */
+    static final Action READMIT = control("readmit");
     /** From a new controller, to the node with the newest layout. */
     static final Action FETCH_LAYOUT = control("layout");
 

@@ -106,6 +106,10 @@ final class Agent implements AutoCloseable {
                 }));
     }
 
+    Registration self() {
+        return self;
+    }
+
     String name() {
         return self.name();
     }
@@ -161,6 +165,7 @@ final class Agent implements AutoCloseable {
         probedAtNanos = System.nanoTime();
         if (probe.requestShare() > 0) onShare.accept(probe.requestShare());
         noteEpoch(from, probe.epoch());
+        if (probe.displaced()) host.onDisplacedAnother();
         accept(probe.deltas());
         nudged.set(false);
         Report base = lastReport != null && lastReport.number() == probe.knownReport() ? lastReport : null;

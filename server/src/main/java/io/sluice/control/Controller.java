@@ -5,6 +5,7 @@ import io.sluice.cluster.Election;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.Registration;
+import io.sluice.cluster.Stamp;
 import io.sluice.cluster.plan.Planner;
 import io.sluice.error.SluiceException;
 import io.sluice.transport.AddressBook;
@@ -113,6 +114,12 @@ final class Controller implements Prober.Listener {
 
     void onNudge(String node) {
         if (outcome == null) prober.probeNow(node);
+    }
+
+    /** See {@link Readmission}. A name that is in use stays with its process, and the coordinator has the last word on it. */
+    void readmit(Registration node, long meantEpoch) {
+        if (isInOffice() && meantEpoch == epoch() && election.registered() == null)
+            prober.addIfItAnswers(node.name(), node.transportAddress());
     }
 
     /**
@@ -290,6 +297,10 @@ final class Controller implements Prober.Listener {
         long now = clock.nowMillis();
         Long before = incarnations.put(node.name(), node.incarnation());
         boolean arrived = before == null || before != node.incarnation();
+        // The process that had the name may have answered only an earlier controller.
+        if (arrived
+                && report.layout().equals(Stamp.NONE)
+                && target.layout().nodes().containsKey(node.name())) prober.noteDisplacement(node.name());
         if (arrived && before != null) target.onGone(node.name(), now);
         if (arrived && !report.leaving()) target.onAlive(node, now);
         if (report.leaving()) target.onLeaving(node.name());

@@ -14,6 +14,14 @@ public interface Host {
     /** A probe has come. It confirms the last if a controller in office has had the answer to that one. See also {@link Probe}. */
     default void onProbe(boolean confirmsLast, boolean unrivalled, boolean holdsRoll) {}
 
+    /** See {@link Probe#displaced}. It comes before the layout that has this process. */
+    default void onDisplacedAnother() {}
+
+    /** The epoch of the controller that has dropped this node, as far as the bucket shows, or 0. */
+    default long droppedInEpoch() {
+        return 0;
+    }
+
     /** See {@link Report#overruled}. */
     default boolean isOverruled() {
         return false;

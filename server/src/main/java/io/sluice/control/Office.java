@@ -41,6 +41,7 @@ final class Office implements AutoCloseable {
     private final Agent agent;
     private final Membership membership;
     private final ControllerWatch watch;
+    private final Readmission readmission;
     private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
             1,
             Thread.ofPlatform().name("cluster-controller").daemon().factory(),
@@ -74,6 +75,7 @@ final class Office implements AutoCloseable {
                 this::followsAnother,
                 this::tickSoon);
         this.watch = new ControllerWatch(transport, agent, membership::evictDeadLeaders);
+        this.readmission = new Readmission(transport, agent);
     }
 
     void start() {
@@ -84,6 +86,9 @@ final class Office implements AutoCloseable {
             return CompletableFuture.completedFuture(Actions.EMPTY);
         });
         watch.start();
+        readmission.start((node, epoch) -> thread.execute(() -> {
+            if (controller != null) controller.readmit(node, epoch);
+        }));
         catalog.onChange(_ -> tickSoon());
         thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         var _ = membership.expulsion().thenAccept(agent.host()::onExpelled);
@@ -138,6 +143,7 @@ final class Office implements AutoCloseable {
             if (membership.leads()) lead();
             if (controller != null) controller.tick();
             else watch.tick();
+            readmission.tick(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         } catch (RuntimeException e) {
             LOG.error("the controller failed", e);
             if (controller != null) controller.stop();

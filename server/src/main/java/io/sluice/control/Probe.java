@@ -12,6 +12,7 @@ import java.util.List;
  * @param unrivalled whether no other controller can be at work: this one has the coordinator's backing, and those that it does not
  *     hear are no majority
  * @param holdsRoll whether the caller has found its roll in the bucket so lately that no other cluster can have started there
+ * @param displaced whether the node's process has just taken its name from another, which may only be cut off
  * @param knownReport the number of the node's last report that the controller has, or 0
  * @param requestShare the store requests a second that the node may use, or 0 until that is decided
  * @param deltas encoded {@link io.sluice.cluster.LayoutDelta}s, oldest first, so that each is encoded once for all nodes
@@ -21,6 +22,7 @@ record Probe(
         boolean inOffice,
         boolean unrivalled,
         boolean holdsRoll,
+        boolean displaced,
         long knownReport,
         double requestShare,
         List<byte[]> deltas) {
@@ -28,6 +30,7 @@ record Probe(
         Decoder in = new Decoder(bytes);
         return new Probe(
                 in.number(),
+                in.flag(),
                 in.flag(),
                 in.flag(),
                 in.flag(),
@@ -42,6 +45,7 @@ record Probe(
                 .flag(inOffice)
                 .flag(unrivalled)
                 .flag(holdsRoll)
+                .flag(displaced)
                 .number(knownReport)
                 .fixedLong(Double.doubleToLongBits(requestShare))
                 .list(deltas, (delta, out) -> out.bytes(delta))

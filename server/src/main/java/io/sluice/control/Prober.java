@@ -64,6 +64,9 @@ final class Prober {
         boolean wanted;
         boolean tried;
         boolean answering;
+        /** Until it has been told. See {@link Probe#displaced}. */
+        boolean displaced;
+
         long sentAtMillis = Long.MIN_VALUE / 2;
 
         Peer(String name, String address) {
@@ -100,6 +103,24 @@ final class Prober {
     void add(String node, String address, boolean alive) {
         peers.computeIfAbsent(node, _ -> new Peer(node, address)).address = address;
         detector.watch(node, alive, clock.nowMillis());
+    }
+
+    /** One that is out of reach would count against the controller's majority, so it is added only if it answers. */
+    void addIfItAnswers(String node, String address) {
+        if (knows(node)) return;
+        addresses.put(node, address);
+        transport
+                .call(node, Actions.FETCH_STATUS, Actions.EMPTY, TIMEOUT)
+                .thenRunAsync(
+                        () -> {
+                            if (!knows(node)) add(node, address, true);
+                        },
+                        thread);
+    }
+
+    void noteDisplacement(String node) {
+        Peer peer = peers.get(node);
+        if (peer != null) peer.displaced = true;
     }
 
     boolean knows(String node) {
@@ -179,6 +200,7 @@ final class Prober {
         Report known = peer.report;
         // A node that has been away first reports, so that the first layout it sees already has it back.
         List<byte[]> deltas = known != null && peer.answering ? history.since(known.layout()) : List.of();
+        boolean displaced = peer.displaced;
         addresses.put(peer.name, peer.address);
         transport
                 .call(
@@ -189,16 +211,17 @@ final class Prober {
                                         listener.isInOffice(),
                                         listener.isUnrivalled(),
                                         listener.holdsRoll(),
+                                        displaced,
                                         known == null ? 0 : known.number(),
                                         listener.requestShare(peer.name),
                                         deltas)
                                 .toBytes(),
                         TIMEOUT)
                 .thenApply(reply -> Report.fromBytes(reply, known))
-                .whenCompleteAsync((report, failure) -> onOutcome(peer, report, failure), thread);
+                .whenCompleteAsync((report, failure) -> onOutcome(peer, displaced, report, failure), thread);
     }
 
-    private void onOutcome(Peer peer, Report report, @Nullable Throwable failure) {
+    private void onOutcome(Peer peer, boolean toldOfDisplacement, Report report, @Nullable Throwable failure) {
         if (!peer.equals(peers.get(peer.name))) return;
         boolean wasAnswering = peer.answering;
         peer.tried = true;
@@ -206,6 +229,8 @@ final class Prober {
         if (failure == null) {
             Report previous = peer.report;
             peer.report = report;
+            if (toldOfDisplacement) peer.displaced = false;
+            if (previous != null && !previous.registration().equals(report.registration())) peer.displaced = true;
             detector.onAnswer(peer.name, peer.sentAtMillis, clock.nowMillis());
             listener.onReport(report, previous);
             boolean newcomer = !wasAnswering || report.layout().equals(Stamp.NONE);

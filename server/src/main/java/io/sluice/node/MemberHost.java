@@ -18,21 +18,33 @@ final class MemberHost implements Host {
     private final Standing standing;
     private final RollCall roll;
     private final RollKeeper keeper;
+    private final Predecessors predecessors;
     private final boolean usedDisk;
     private volatile Map<String, Registration> registered = Map.of();
     private volatile boolean bucketIsFree;
     private boolean asking;
 
-    MemberHost(Standing standing, RollCall roll, RollKeeper keeper, boolean usedDisk) {
+    MemberHost(Standing standing, RollCall roll, RollKeeper keeper, Predecessors predecessors, boolean usedDisk) {
         this.standing = standing;
         this.roll = roll;
         this.keeper = keeper;
+        this.predecessors = predecessors;
         this.usedDisk = usedDisk;
     }
 
     @Override
     public void onProbe(boolean confirmsLast, boolean unrivalled, boolean holdsRoll) {
         standing.onProbe(confirmsLast, unrivalled, holdsRoll);
+    }
+
+    @Override
+    public void onDisplacedAnother() {
+        predecessors.onDisplaced();
+    }
+
+    @Override
+    public long droppedInEpoch() {
+        return standing.droppedInEpoch();
     }
 
     @Override

@@ -171,15 +171,15 @@ final class Node {
         standing = new Standing(fibers, cluster, cluster.self(), catalog::onJoined);
         catalog.standOn(standing);
         RollCall roll = new RollCall(fibers, bucket);
-        CompletableFuture<Void> predecessorGone = fibers.run(() -> roll.outlastPredecessor(cluster.self()));
-        catalog.suspectTwinWhile(() -> !predecessorGone.isDone());
+        Predecessors predecessors = new Predecessors(roll, cluster.self());
+        catalog.suspectTwinWhile(predecessors::mayServe);
         Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), memory);
         LuceneHost host = new LuceneHost(disk, resources, catalog, primaries, this::onDamage);
         NodeContext context = new NodeContext(
                 fibers,
                 bucket,
                 transport,
-                new OwnView(cluster, standing, predecessorGone),
+                new OwnView(cluster, standing, predecessors),
                 host,
                 options.cleanupGrace.toMillis(),
                 NodeContext.PACK_BYTES,
@@ -243,7 +243,7 @@ final class Node {
         RollKeeper keeper = new RollKeeper(roll, cluster.self());
         fibers.start(() -> keeper.keep(cluster::attendance));
         fibers.start(() -> roll.consult(standing));
-        cluster.start(new MemberHost(standing, roll, keeper, disk.cluster() != null));
+        cluster.start(new MemberHost(standing, roll, keeper, predecessors, disk.cluster() != null));
         LOG.info("{} listens at {}", options.name, httpUrl);
     }
 

@@ -2,11 +2,10 @@ package io.sluice.node;
 
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /** The layout together with this node's {@link Standing} in it, for replication. */
-record OwnView(ClusterView cluster, Standing standing, Future<?> predecessorGone) implements ClusterView {
+record OwnView(ClusterView cluster, Standing standing, Predecessors predecessors) implements ClusterView {
     @Override
     public String localNode() {
         return cluster.localNode();
@@ -29,6 +28,6 @@ record OwnView(ClusterView cluster, Standing standing, Future<?> predecessorGone
 
     @Override
     public boolean mayHaveTwin() {
-        return !predecessorGone.isDone() || !standing.holdsItsName();
+        return predecessors.mayServe() || !standing.holdsItsName();
     }
 }

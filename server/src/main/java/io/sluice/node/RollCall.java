@@ -23,6 +23,9 @@ final class RollCall {
     /** A controller that runs has checked the roll several times by then, and put it back. */
     static final long CHALLENGE_MILLIS = 8_000;
 
+    /** A cluster that runs has undone a mark by then, unless the store fails. Writing the mark again shows that it does not. */
+    private static final long REWRITE_MILLIS = 3_000;
+
     private static final long PATIENCE_MILLIS = 30_000;
 
     /** Its nodes have registered again by then, if this node's coordinator is theirs and has just restarted. */
@@ -96,21 +99,29 @@ final class RollCall {
 
     /**
      * Returns once no earlier process with this node's name can be serving. One that is cut off goes on until it reads that it is
-     * replaced, or its last reading is too old.
+     * replaced, or its last reading is too old. False if the name was free.
      */
-    void outlastPredecessor(Registration self) {
-        for (boolean first = true; ; fibers.sleep(READ_MILLIS)) {
+    boolean outlastPredecessor(Registration self) {
+        if (awaitEntry(self, _ -> true) == null) return false;
+        outlastKnownPredecessor(self);
+        return true;
+    }
+
+    void outlastKnownPredecessor(Registration self) {
+        awaitEntry(self, own -> own != null && own.incarnation() == self.incarnation());
+        fibers.sleep(Standing.NAME_KEPT_MILLIS + LOOK_MILLIS);
+    }
+
+    private Roll.@Nullable Entry awaitEntry(Registration self, Predicate<Roll.@Nullable Entry> wanted) {
+        for (; ; fibers.sleep(READ_MILLIS)) {
             try {
                 Roll roll = read().roll();
                 Roll.Entry own = roll == null ? null : roll.entry(self.name());
-                if (first && own == null) return;
-                if (own != null && own.incarnation() == self.incarnation()) break;
-                first = false;
+                if (wanted.test(own)) return own;
             } catch (CancellationException | BlobException _) {
                 // Nothing is published either while the store is down.
             }
         }
-        fibers.sleep(Standing.NAME_KEPT_MILLIS + LOOK_MILLIS);
     }
 
     /**
@@ -121,6 +132,7 @@ final class RollCall {
         long startedAt = fibers.millis();
         long mark = 0;
         long markedAt = 0;
+        long verdictAt = Long.MAX_VALUE;
         int answers = 0;
         while (true) {
             try {
@@ -131,17 +143,21 @@ final class RollCall {
                 if (roll.challenge() != mark) {
                     if (mark != 0) answers++;
                     mark = roll.challenge();
+                    verdictAt = Long.MAX_VALUE;
                     markedAt = fibers.millis();
                 }
                 if (answers >= ANSWERS_NEEDED && fibers.millis() - startedAt >= REGISTER_MILLIS)
                     return new Verdict(roll, true);
                 long stayedMillis = mark == 0 ? 0 : sentAt - markedAt;
                 boolean asksEnough = asked == Asked.CONTROLLER || Asked.by(mark) == Asked.ANY_NODE;
-                if (asksEnough && stayedMillis >= CHALLENGE_MILLIS) return new Verdict(roll, false);
+                if (sentAt >= verdictAt) return new Verdict(roll, false);
+                if (asksEnough && verdictAt == Long.MAX_VALUE && stayedMillis >= REWRITE_MILLIS && replace(found, roll))
+                    verdictAt = verdictTime(markedAt);
                 long fresh = asked.newMark(fibers.random());
                 // A mark that asks too few is left until its maker has had its verdict and used it.
                 if ((mark == 0 || stayedMillis >= 2 * CHALLENGE_MILLIS) && replace(found, roll.challenged(fresh))) {
                     mark = fresh;
+                    verdictAt = Long.MAX_VALUE;
                     markedAt = fibers.millis();
                 }
             } catch (CancellationException | BlobException _) {
@@ -149,6 +165,15 @@ final class RollCall {
             }
             fibers.sleep(READ_MILLIS / 2);
         }
+    }
+
+    /**
+     * For a mark that has just been written again. If an outage of the store held that up, it kept the cluster from answering too,
+     * and the cluster's retries may by now be as far apart as the outage was long.
+     */
+    private long verdictTime(long markedAt) {
+        long now = fibers.millis();
+        return Math.max(markedAt + CHALLENGE_MILLIS, now + Math.min(now - markedAt, PATIENCE_MILLIS));
     }
 
     Found read() {

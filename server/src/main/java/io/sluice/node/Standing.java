@@ -147,6 +147,12 @@ final class Standing implements SharedCatalog.Footing {
                 && roll.epoch() < cluster.layout().epoch();
     }
 
+    /** That of a roll which has dropped this node, or 0. */
+    long droppedInEpoch() {
+        Roll roll = newerRoll();
+        return roll != null && roll.entry(self.name()) == null ? roll.epoch() : 0;
+    }
+
     /** Whether a later controller than its own has kept the roll for so long that its own must be unable to read that. */
     boolean isSuperseded() {
         Reading last = reading;

@@ -63,6 +63,15 @@ final class ControlledCluster implements AutoCloseable {
     /** Those that have long read the roll of a later controller than theirs. */
     final Set<String> superseded = ConcurrentHashMap.newKeySet();
 
+    /** The epoch of the roll in which each has read that it is dropped. */
+    final Map<String, Long> droppedIn = new ConcurrentHashMap<>();
+
+    /** Those that have been told that they took their name from another process. */
+    final Set<String> displacers = ConcurrentHashMap.newKeySet();
+
+    /** For the controllers that are still to be elected. */
+    Duration replaceAfter = Duration.ofMinutes(10);
+
     /** The addresses that a node with no layout has from the roll. */
     final Map<String, String> survivors = new TreeMap<>();
 
@@ -113,6 +122,10 @@ final class ControlledCluster implements AutoCloseable {
         nodes.get(node).tick();
     }
 
+    void stopCoordinator() {
+        leader = null;
+    }
+
     void kill(String node) {
         nodes.get(node).killed = true;
     }
@@ -129,7 +142,7 @@ final class ControlledCluster implements AutoCloseable {
 
     /** As if a candidate with that epoch had reached every node, and then died. */
     void announce(long epoch) {
-        byte[] probe = new Probe(epoch, false, false, false, 0, 0, List.of()).toBytes();
+        byte[] probe = new Probe(epoch, false, false, false, false, 0, 0, List.of()).toBytes();
         for (Node node : nodes.values()) node.answer("departed", Actions.PROBE, probe, new CompletableFuture<>());
     }
 
@@ -190,6 +203,7 @@ final class ControlledCluster implements AutoCloseable {
     private final class Node implements Transport, Election, Host {
         final Registration self;
         final Agent agent;
+        final Readmission readmission;
         final Map<String, Handler> handlers = new HashMap<>();
         Controller controller;
         boolean killed;
@@ -201,6 +215,10 @@ final class ControlledCluster implements AutoCloseable {
             agent = new Agent(self, this, new AddressBook(), () -> StatusDelta.NOTHING, _ -> {});
             agent.serve(this);
             agent.start();
+            readmission = new Readmission(this, agent);
+            readmission.start((node, epoch) -> {
+                if (controller != null) controller.readmit(node, epoch);
+            });
             agent.onChange(layout -> layout.nodes().values().stream()
                     .filter(member -> !member.alive())
                     .forEach(member -> convicted.add(member.name())));
@@ -217,12 +235,23 @@ final class ControlledCluster implements AutoCloseable {
             if (controller != null && controller.outcome() != null) controller = null;
             if (controller == null && leads()) {
                 var settings = new ClusterSettings(
-                        self.name(), "zone", "", self.transportAddress(), "", 0, Duration.ofMinutes(10), null);
+                        self.name(), "zone", "", self.transportAddress(), "", 0, replaceAfter, null);
                 var clock = new ControllerClock(() -> TimeUnit.MILLISECONDS.toNanos(nowMillis));
                 controller =
                         new Controller(settings, agent, this, new AddressBook(), catalog, this, clock, new Turns());
             }
             if (controller != null) controller.tick();
+            readmission.tick(nowMillis);
+        }
+
+        @Override
+        public long droppedInEpoch() {
+            return droppedIn.getOrDefault(self.name(), 0L);
+        }
+
+        @Override
+        public void onDisplacedAnother() {
+            displacers.add(self.name());
         }
 
         @Override

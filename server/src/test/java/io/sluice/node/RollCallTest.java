@@ -29,6 +29,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** A node is about to become the first controller that its coordinator has seen, on a bucket that has had one. */
@@ -398,6 +399,26 @@ final class RollCallTest {
         assertThat(keeper.survivors()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"writes, 10000", "writes, 50000", "all, 10000", "all, 50000", "silently, 10000", "silently, 50000"})
+    void aCloneDoesNotWinByAnOutageOfTheStore(String fails, long millis) {
+        Registration clone = new Registration("old", "", "", "old:1", 1L << 40);
+        RollCall roll = open();
+        CompletableFuture<List<Roll.Entry>> rivals =
+                roll.fibers().supply(() -> new RollKeeper(roll, clone).rivals(true, () -> Map.of("old", clone)));
+        for (int outage = 0; outage < 10; outage++) {
+            assertThat(world.runUntil(() -> stored().challenge() != 0, 5_000)).isTrue();
+            world.runFor(200);
+            faults.unwritable = _ -> true;
+            faults.refused = _ -> fails.equals("all");
+            if (fails.equals("silently")) faults.cutOffUntil = world.now() + millis;
+            world.runFor(millis);
+            faults.unwritable = faults.refused = _ -> false;
+            assertThat(world.runUntil(rivals::isDone, 40_000)).isFalse();
+            assertThat(old.keeper().holdsRoll(1)).isTrue();
+        }
+    }
+
     @Test
     void aControllerThatIsOnlyExcusedVouchesForNobody() {
         running = false;
@@ -564,6 +585,19 @@ final class RollCallTest {
     @Test
     void aProcessOutlastsWhatItsPredecessorLastRead() {
         restartAndOutlast();
+    }
+
+    @Test
+    void aProcessOutlastsOneThatTookItsNameAfterItsStart() {
+        Predecessors predecessors = new Predecessors(open(), NEW);
+        assertThat(world.runUntil(() -> !predecessors.mayServe(), 500)).isTrue();
+        predecessors.onDisplaced();
+        assertThat(world.runUntil(() -> !predecessors.mayServe(), 20_000)).isFalse();
+
+        keepBoth(new AtomicBoolean(true));
+        assertThat(world.runUntil(() -> !predecessors.mayServe(), Standing.NAME_KEPT_MILLIS - 1_000))
+                .isFalse();
+        assertThat(world.runUntil(() -> !predecessors.mayServe(), 2_000)).isTrue();
     }
 
     private void restartAndOutlast() {

@@ -68,6 +68,16 @@ final class StandingTest implements Clock {
     }
 
     @Test
+    void onlyANodeWhoseNameIsFreeAsksToReturn() {
+        join();
+        now += 20_000;
+        readRoll(6, true, 8);
+        assertThat(standing.droppedInEpoch()).isZero();
+        standing.onRoll(new Roll(2, 1, List.of(), 0, 0, Orders.NONE), Moment.now(this));
+        assertThat(standing.droppedInEpoch()).isEqualTo(2);
+    }
+
+    @Test
     void aControllerThatMayHaveARivalDoesNotVouchForTheCatalog() {
         join();
         for (int probes = 0; probes < 10; probes++) {
