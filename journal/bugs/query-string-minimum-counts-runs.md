@@ -8,6 +8,8 @@
 
 **Fix.** `WordRuns` notes those clauses, and spreads them before the minimum is applied. A group in parentheses and a word that analysis splits still count once. Spreading while parsing would have changed queries that have no minimum, and dropped a text's [own words](own-words-wrong-hits.md).
 
+The first fix missed a lone field with a boost, such as `title^3`, which an independent test of it found. Each word now gets that boost.
+
 **Cost.** None without a minimum.
 
-**Test.** Six rows of `QueryCompilerTest.matches`.
+**Test.** Seven rows of `QueryCompilerTest.matches`.

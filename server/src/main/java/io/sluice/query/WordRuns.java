@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.Query;
 
 /**
@@ -24,7 +25,7 @@ final class WordRuns {
         if (!(query instanceof BooleanQuery bool) || bool.clauses().stream().noneMatch(runs::contains)) return query;
         Query usual = spread(bool, readings -> readings.usual);
         for (BooleanClause clause : bool) {
-            if (runs.contains(clause) && clause.query() instanceof OrOwnWords first)
+            if (runs.contains(clause) && unboosted(clause) instanceof OrOwnWords first)
                 return new OrOwnWords(usual, spread(bool, readings -> readings.own), first.ownBoost);
         }
         return usual;
@@ -33,12 +34,19 @@ final class WordRuns {
     private Query spread(BooleanQuery bool, Function<OrOwnWords, Query> reading) {
         var spread = new BooleanQuery.Builder();
         for (BooleanClause clause : bool) {
-            Query run = clause.query() instanceof OrOwnWords readings ? reading.apply(readings) : clause.query();
+            Query run = unboosted(clause) instanceof OrOwnWords readings ? reading.apply(readings) : unboosted(clause);
+            float boost = clause.query() instanceof BoostQuery boosted ? boosted.getBoost() : 1;
             if (!runs.contains(clause)) spread.add(clause);
-            else if (run instanceof BooleanQuery words && anyOneWillDo(words)) spread.add(words.clauses());
-            else spread.add(run, clause.occur());
+            else if (run instanceof BooleanQuery words && anyOneWillDo(words))
+                words.forEach(word -> spread.add(Queries.boost(word.query(), boost), word.occur()));
+            else spread.add(Queries.boost(run, boost), clause.occur());
         }
         return spread.build();
+    }
+
+    /** A lone field's boost lies around its words. */
+    private static Query unboosted(BooleanClause run) {
+        return run.query() instanceof BoostQuery boosted ? boosted.getQuery() : run.query();
     }
 
     private static boolean anyOneWillDo(BooleanQuery words) {
