@@ -90,7 +90,8 @@ final class PartialStoreIT {
         long term = shop.write(primary, "true");
         cluster.storeFaults("""
                 {"clients": ["%s"], "methods": ["PUT"], "keyPattern": "%s", "errorRate": 1}""".formatted(primary, keys));
-        cluster.call("PUT", "/later", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 2}}").ok();
+        cluster.call("PUT", "/later", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 2}}")
+                .ok();
         cluster.call("PUT", "/later/_doc/1", "{}").ok();
         assertThat(cluster.primaryOf("later", 0)).isNotEqualTo(primary);
         assertThat(shop.write(primary, "true")).isEqualTo(term);

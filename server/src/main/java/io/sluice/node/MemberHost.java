@@ -34,6 +34,8 @@ final class MemberHost implements Host {
 
     @Override
     public void onProbe(boolean confirmsLast, boolean unrivalled, boolean holdsRoll) {
+        // A new controller has not heard the process that had the name meanwhile, and cannot tell this one of it.
+        if (standing.state() == Standing.State.REPLACED && !predecessors.mayServe()) predecessors.onDisplaced();
         standing.onProbe(confirmsLast, unrivalled, holdsRoll);
     }
 

@@ -600,6 +600,22 @@ final class RollCallTest {
         assertThat(world.runUntil(() -> !predecessors.mayServe(), 2_000)).isTrue();
     }
 
+    @Test
+    void aReplacedProcessThatIsCalledAgainWaitsForItsReplacement() {
+        Registration first = new Registration("old", "", "", "old:1", 3);
+        FakeView view = new FakeView("old");
+        view.accept(alone(first, 2, true).layout());
+        RollCall roll = open();
+        Standing standing = new Standing(roll.fibers(), view, first, () -> {});
+        Predecessors predecessors = new Predecessors(roll, NEW);
+        roll.fibers().start(() -> roll.consult(standing));
+        world.runFor(2_000);
+        assertThat(predecessors.mayServe()).isFalse();
+
+        new MemberHost(standing, roll, new RollKeeper(roll, first), predecessors, true).onProbe(false, true, true);
+        assertThat(predecessors.mayServe()).isTrue();
+    }
+
     private void restartAndOutlast() {
         Registration again = new Registration("old", "", "", "old:1", 3);
         RollCall roll = open();
