@@ -6,6 +6,7 @@ import io.sluice.mapping.analysis.WholeGraph;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -53,6 +54,7 @@ final class WordGraph {
     private final List<List<Wording>> stretches = new ArrayList<>();
     private boolean drops;
     private boolean twoPathsStartAlike;
+    private boolean neighborsHaveSynonyms;
     private boolean cut;
 
     private WordGraph() {}
@@ -69,7 +71,9 @@ final class WordGraph {
             WordGraph graph = whole.during(() -> read(tokens));
             graph.cut = whole.wasMended() || (Trait.KEEPS_POSITION.isOf(analyzer) && graph.twoPathsStartAlike);
             if (!graph.cut && !graph.drops) return null;
-            graph.findStretches(scope.meter(), addedByIndexing);
+            // Such neighbors may be the words of one synonym, and a gap for one would let the other match alone.
+            boolean noGaps = Trait.TANGLES_PATHS.isOf(analyzer) && graph.neighborsHaveSynonyms;
+            graph.findStretches(scope.meter(), word -> noGaps || addedByIndexing.test(word));
             return graph.cut ? graph : null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -103,6 +107,7 @@ final class WordGraph {
         var type = tokens.addAttribute(TypeAttribute.class);
         var graph = new WordGraph();
         Set<String> wordsOfNode = new HashSet<>();
+        var withSynonyms = new BitSet();
         tokens.reset();
         for (int node = -1; tokens.incrementToken(); ) {
             if (increment.getPositionIncrement() > 0) wordsOfNode = new HashSet<>();
@@ -112,6 +117,10 @@ final class WordGraph {
                     .computeIfAbsent(node + length.getPositionLength(), Link::new);
             boolean own = !WholeGraph.isSynonym(type);
             link.own |= own;
+            if (!own) {
+                withSynonyms.set(node);
+                graph.neighborsHaveSynonyms |= node > 0 && withSynonyms.get(node - 1);
+            }
             if (WholeGraph.isDropped(type)) {
                 graph.drops = true;
                 continue;
@@ -124,14 +133,14 @@ final class WordGraph {
         return graph;
     }
 
-    private void findStretches(Meter meter, Predicate<String> addedByIndexing) {
+    private void findStretches(Meter meter, Predicate<String> rulesOutGap) {
         for (int start = 0, end; !links.isEmpty() && start <= links.lastKey(); start = end) {
             end = start + 1;
             for (int node = start; node < end; node++) {
                 for (int to :
                         links.computeIfAbsent(node, WordGraph::emptyPosition).keySet()) end = Math.max(end, to);
             }
-            addStretch(paths(start, end, meter), addedByIndexing);
+            addStretch(paths(start, end, meter), rulesOutGap);
         }
     }
 
@@ -175,7 +184,7 @@ final class WordGraph {
      * A synonym that has only stop words is left out, since it would match anything. If the text's own words are such, its documents
      * have a gap there, unless indexing adds the synonyms too.
      */
-    private void addStretch(List<List<Link>> paths, Predicate<String> addedByIndexing) {
+    private void addStretch(List<List<Link>> paths, Predicate<String> rulesOutGap) {
         List<Wording> all = paths.stream().map(WordGraph::wording).toList();
         cut |= all.size() > 1
                 && all.stream()
@@ -190,7 +199,7 @@ final class WordGraph {
         List<Wording> stretch = new ArrayList<>(kept);
         if (kept.isEmpty()) {
             stretch.add(own.isEmpty() ? all.getFirst() : wording(own.getFirst()));
-        } else if (ownIsGap && kept.stream().noneMatch(path -> hasOnly(path, addedByIndexing))) {
+        } else if (ownIsGap && kept.stream().noneMatch(path -> hasOnly(path, rulesOutGap))) {
             stretch.add(new Wording(
                     own.getFirst().stream().map(_ -> List.<String>of()).toList()));
             cut = true;

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -24,6 +25,7 @@ import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,11 +140,16 @@ class RandomSynonymsTest {
             parts                    ; parts
             parts flatten_graph      ; lowercase
             split flatten_graph grams ; lowercase
+            stop                     ; plain stop
+            unique                   ; same unique
+            shingle                  ; same shingle
             """)
     void aTextFindsNoOtherText(String indexing, String searching) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             var draw = new Draw(seed);
-            String text = text(draw.parts(1 + draw.random.nextInt(2))) + (seed % 2 == 0 ? " lamp-post" : "");
+            List<Part> parts = draw.parts(1 + draw.random.nextInt(2));
+            if (seed % 2 == 0) parts.add(new Part("lamp-post", List.of("lamp-post")));
+            String text = text(parts);
             List<String> titles = Stream.concat(
                             Stream.of(text, text.replace("lamp-post", "post-lamp"), text.replace("new", "york")),
                             Stream.generate(() -> draw.garbled(text)).limit(20))
@@ -151,16 +158,25 @@ class RandomSynonymsTest {
             MemoryIndex index = draw.index(indexing, searching, titles.stream());
             var field = (MappedText) Objects.requireNonNull(schema.field("title"));
             var lucene = new QueryBuilder(field.searchAnalyzer(false));
+            lucene.setEnableGraphQueries(!searching.contains("shingle"));
             lucene.setAutoGenerateMultiTermSynonymsPhraseQuery(true);
             List<String> own = terms(field.analyzer(), text);
-            boolean wanted = searching.equals("same") || own.containsAll(terms(field.searchAnalyzer(false), text));
-            Map.of(
-                            "{'match': {'title': '%s'}}", lucene.createBooleanQuery("title", text),
+            boolean wanted = searching.matches("same( unique| shingle)?|plain stop")
+                    || own.containsAll(terms(field.searchAnalyzer(false), text));
+            Map.<String, BiFunction<QueryBuilder, String, Query>>of(
+                            "{'match': {'title': '%s'}}",
+                                    (builder, words) -> builder.createBooleanQuery("title", words),
                             "{'match': {'title': {'query': '%s', 'operator': 'and'}}}",
-                                    lucene.createBooleanQuery("title", text, Occur.MUST),
-                            "{'match_phrase': {'title': '%s'}}", lucene.createPhraseQuery("title", text))
+                                    (builder, words) -> builder.createBooleanQuery("title", words, Occur.MUST),
+                            "{'match_phrase': {'title': '%s'}}",
+                                    (builder, words) -> builder.createPhraseQuery("title", words))
                     .forEach((query, reading) -> {
-                        Set<String> right = new HashSet<>(hits(index, reading));
+                        Set<String> right = new HashSet<>(hits(index, reading.apply(lucene, text)));
+                        // Lucene loses the paths that [stop] cuts, so each reading is also searched without synonyms.
+                        if (searching.endsWith(" stop")) {
+                            for (String words : readings(parts, true))
+                                right.addAll(hits(index, reading.apply(new QueryBuilder(field.analyzer()), words)));
+                        }
                         for (int n = 0; n < titles.size(); n++) {
                             if (wanted && hasInOrder(field.analyzer(), titles.get(n), text)) right.add("d" + n);
                         }
@@ -171,7 +187,8 @@ class RandomSynonymsTest {
         }
     }
 
-    private static Set<String> hits(MemoryIndex index, Query query) {
+    private static Set<String> hits(MemoryIndex index, @Nullable Query query) {
+        if (query == null) return Set.of();
         try {
             return index.search(query).keySet();
         } catch (IOException e) {
