@@ -8,6 +8,6 @@
 
 **Fix.** The change now passes over the later writes to that id, and goes on. It stops only if one of them has new fields of its own, since the first type must win. A round that refuses a write does not count among the eight.
 
-**What remains.** Each refused write whose id comes again with yet more new fields, or with an unfit update, still costs a change of the catalog. Hundreds in one batch can use up its 30 s.
+**What remains.** Each refused write whose id came again with yet more new fields still cost a change of the catalog. [A later fix](resent-bad-items-stall-bulk.md) narrows that.
 
 **Test.** `PrimaryShardTest.manyWritesWhoseNewFieldsAreRefusedEachFailAloneThoughTheirIdsComeAgain`.

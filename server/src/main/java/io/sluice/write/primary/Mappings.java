@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One index's mapping as a primary uses and extends it. Thread-safe. */
@@ -41,6 +40,17 @@ final class Mappings {
 
     /** What came of storing a batch's new fields, by the position of the write that brought them. */
     record Extended(Set<Integer> added, Map<Integer, SluiceException> refused) {}
+
+    /** Which of a batch's writes were decided as if the earlier writes to their id succeed. */
+    interface Dependents {
+        /** Whether a later write has the same id. */
+        boolean isFollowed(int position);
+
+        boolean dependsOnEarlier(int position);
+
+        /** The position of the first write that depends on this one and may add to the schema, or one past the batch. */
+        int firstWithNewFieldsAfter(int position, Schema schema);
+    }
 
     Mappings(CatalogService catalog, Schemas schemas, String indexUuid) {
         this.catalog = catalog;
@@ -112,13 +122,11 @@ final class Mappings {
      * Stores new fields with one change of the catalog. Each source is parsed again with the fields of those before it,
      * so that one which they make unfit adds none of its own.
      *
-     * @param moreFieldsFollow whether later writes to the id at a position may add to that schema. They were decided as if it succeeds,
-     *     so if it does not, they are left for the caller to decide again. If they may add fields, so is the rest, since the first type wins.
+     * <p>Writes that depend on a refused one are left for the caller to decide again. So is everything after the first of them
+     * that may add fields, since the first type wins.
      */
     CompletableFuture<Extended> extend(
-            Map<Integer, Decision.NeedsMapping> needs,
-            BiPredicate<Integer, Schema> moreFieldsFollow,
-            Addressing addressing) {
+            Map<Integer, Decision.NeedsMapping> needs, Dependents dependents, Addressing addressing) {
         Extended outcome = new Extended(ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>());
         return catalog.update(current -> {
                     outcome.added().clear();
@@ -130,34 +138,36 @@ final class Mappings {
                         needs.keySet().forEach(position -> outcome.refused().put(position, forbidden));
                         return current;
                     }
-                    Schema schema = extend(schemas.of(index), needs, moreFieldsFollow, outcome);
+                    Schema schema = extend(schemas.of(index), needs, dependents, outcome);
                     return outcome.added().isEmpty() ? current : current.with(index.withMappings(schema.mappings()));
                 })
                 .thenApply(_ -> outcome);
     }
 
     private static Schema extend(
-            Schema before,
-            Map<Integer, Decision.NeedsMapping> needs,
-            BiPredicate<Integer, Schema> moreFieldsFollow,
-            Extended outcome) {
+            Schema before, Map<Integer, Decision.NeedsMapping> needs, Dependents dependents, Extended outcome) {
         Schema schema = before;
         Set<ObjectNode> mapped = new HashSet<>();
         Set<String> refusedIds = new HashSet<>();
+        int end = Integer.MAX_VALUE;
         for (Map.Entry<Integer, Decision.NeedsMapping> entry : needs.entrySet()) {
+            int position = entry.getKey();
+            if (position >= end) break;
             Decision.NeedsMapping need = entry.getValue();
-            if (mapped.contains(need.addition()) || refusedIds.contains(need.id())) continue;
+            // Its values may be unfit all the same, which only matters here if another write builds on it.
+            if (mapped.contains(need.addition()) && !dependents.isFollowed(position)) continue;
+            if (refusedIds.contains(need.id()) && dependents.dependsOnEarlier(position)) continue;
             try {
                 if (DocumentParser.parse(schema, need.id(), need.source())
                         instanceof ParsedDocument.NeedsMapping still) {
                     schema = schema.mergeDynamic(still.addition());
-                    outcome.added().add(entry.getKey());
+                    outcome.added().add(position);
                 }
                 mapped.add(need.addition());
             } catch (SluiceException e) {
-                outcome.refused().put(entry.getKey(), e);
-                refusedIds.add(need.id());
-                if (moreFieldsFollow.test(entry.getKey(), schema)) break;
+                outcome.refused().put(position, e);
+                if (refusedIds.add(need.id()))
+                    end = Math.min(end, dependents.firstWithNewFieldsAfter(position, schema));
             }
         }
         return schema;

@@ -6,6 +6,7 @@ import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
 import io.sluice.runtime.Scheduler;
+import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.Addressing;
@@ -23,7 +24,7 @@ import java.util.function.Predicate;
  * One batch's way through the catalog. A field cannot be taken back, and a 4xx says that nothing was changed, so a write
  * whose fields are stored is past being refused. One thread at a time works on it.
  */
-final class NewFields {
+final class NewFields implements Mappings.Dependents {
     private static final int MAX_ROUNDS = 8;
     private static final long TIMEOUT_MILLIS = 10_000;
 
@@ -65,7 +66,7 @@ final class NewFields {
                     });
         }
         return scheduler
-                .orTimeout(mappings.extend(needs, this::moreFieldsFollow, addressing), TIMEOUT_MILLIS)
+                .orTimeout(mappings.extend(needs, this, addressing), TIMEOUT_MILLIS)
                 .exceptionally(failure -> {
                     if (Failures.unwrap(failure) instanceof SluiceException known) throw known;
                     throw unfinished("the blob store has not confirmed its new fields");
@@ -78,9 +79,30 @@ final class NewFields {
                 });
     }
 
-    private boolean moreFieldsFollow(int position, Schema schema) {
-        return positionsById.getOrDefault(operations.get(position).id(), List.of()).stream()
-                .anyMatch(later -> later > position && mayAddFields(operations.get(later), schema));
+    @Override
+    public boolean isFollowed(int position) {
+        return sharingIdWith(position).getLast() > position;
+    }
+
+    /** A whole document with no condition is the same write whatever it finds. */
+    @Override
+    public boolean dependsOnEarlier(int position) {
+        Operation operation = operations.get(position);
+        return !(operation.action() instanceof Operation.Index)
+                || !operation.condition().equals(Condition.NONE);
+    }
+
+    @Override
+    public int firstWithNewFieldsAfter(int position, Schema schema) {
+        return sharingIdWith(position).stream()
+                .filter(later -> later > position && dependsOnEarlier(later))
+                .filter(later -> mayAddFields(operations.get(later), schema))
+                .findFirst()
+                .orElse(operations.size());
+    }
+
+    private List<Integer> sharingIdWith(int position) {
+        return positionsById.getOrDefault(operations.get(position).id(), List.of(position));
     }
 
     private static boolean mayAddFields(Operation operation, Schema schema) {

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PrimaryShardTest {
@@ -282,5 +283,62 @@ class PrimaryShardTest {
                             List.of("CREATED v1", "failed 400", "UPDATED v2").get(i % 3));
         if (!again.equals("new field"))
             assertThat(rig.catalog.index().mappingVersion()).isEqualTo(before + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true,1", "true,false,1", "false,false,2"})
+    void refusedWritesWhoseIdsComeAgainWithNewFieldsShareChangesOfTheCatalog(
+            boolean whole, boolean atOnce, int changes) {
+        List<Operation> batch = new ArrayList<>();
+        List<Operation> atTheEnd = new ArrayList<>();
+        List<String> expected = new ArrayList<>();
+        for (int n = 0; n < 20; n++) {
+            rig.write(index("b" + n, "{'price':1}"));
+            batch.add(index("a" + n, "{'size" + n + "':10}"));
+            batch.add(index("b" + n, "{'lining':1,'size" + n + "':'n/a'}"));
+            expected.addAll(List.of("CREATED v1", "failed 400"));
+            String mended = "{'note" + n + "':11}";
+            (atOnce ? batch : atTheEnd).add(whole ? index("b" + n, mended) : update("b" + n, mended));
+            if (atOnce) expected.add("UPDATED v2");
+        }
+        batch.addAll(atTheEnd);
+        atTheEnd.forEach(_ -> expected.add("UPDATED v2"));
+        long before = rig.catalog.index().mappingVersion();
+        assertThat(rig.write(batch.toArray(Operation[]::new)))
+                .zipSatisfy(expected, (outcome, start) -> assertThat(outcome).startsWith(start));
+        assertThat(rig.catalog.index().mappings().path("properties").has("lining"))
+                .isFalse();
+        assertThat(rig.catalog.index().mappingVersion()).isEqualTo(before + changes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWriteThatFollowsARefusedOneGivesTypesInItsTurn(boolean whole) {
+        rig.write(index("b", "{'price':1}"));
+        String mended = "{'early':1,'late':1}";
+        List<String> outcomes = rig.write(
+                index("a", "{'size':10}"),
+                index("b", "{'size':'n/a'}"),
+                index("c", "{'early':'words'}"),
+                whole ? index("b", mended) : update("b", mended),
+                index("d", "{'late':'words'}"));
+        assertThat(outcomes)
+                .zipSatisfy(
+                        List.of("CREATED v1", "failed 400", "CREATED v1", "UPDATED v2", "failed 400"),
+                        (outcome, start) -> assertThat(outcome).startsWith(start));
+    }
+
+    @Test
+    void aBadValueFailsAloneThoughAGoodOneAskedForTheSameField() {
+        rig.write(index("c", "{'price':1}"));
+        List<String> outcomes = rig.write(
+                index("a", "{'size':10}"),
+                index("b", "{'size':'11'}"),
+                index("c", "{'size':'n/a'}"),
+                update("c", "{'note':1}"));
+        assertThat(outcomes)
+                .zipSatisfy(
+                        List.of("CREATED v1", "CREATED v1", "failed 400", "UPDATED v2"),
+                        (outcome, start) -> assertThat(outcome).startsWith(start));
     }
 }
