@@ -12,14 +12,6 @@ def phrase(text):
     return {"match_phrase": {"title": text}}
 
 
-ACROSS = {
-    "multi_match": {
-        "query": "big apple tv",
-        "fields": ["title", "body"],
-        "type": "cross_fields",
-        "operator": "and",
-    }
-}
 # The filters of the index analyzer and of the search analyzer, the document, and the query.
 CASES = {
     "another form": (["same"], ["same"], "ny tv", phrase("new york tv")),
@@ -29,7 +21,6 @@ CASES = {
         "new york tv",
         phrase("york tv"),
     ),
-    "cross_fields": (["same", "unique"], ["same", "unique"], "big apple tv", ACROSS),
     "stop": (["stop"], ["plain", "stop"], "tv in new york", phrase("tv in new york")),
     "unique": (["unique"], ["same", "unique"], "new york tv", phrase("new york tv")),
     "shingle": (["shingle"], ["same", "shingle"], "new york tv", phrase("new york tv")),

@@ -12,9 +12,9 @@ It scores as one word, so that the other hits keep their scores. It also helps a
 The first version was looser, and [gave wrong hits](own-words-wrong-hits.md).
 
 **Still open,** as `known-issues/tangled-synonyms-miss.py`. A phrase can miss a document that has *another* form, or that has only part of the phrase within a longer entry, as in OpenSearch. The positions then depend on words that the query does not know.
-Accepting any term of each position would find phrases that no document has. `cross_fields` does not get the extra reading. Nor does a query whose own words are lost to `stop`, `unique` or `shingle` after the synonyms, since that looks like a rule that replaces them.
-Two cures for these last cases are untried: that reading for each of the `cross_fields`, and comparing the tokens just before and after the synonym filter, which would tell a replaced word from a lost one.
+Accepting any term of each position would find phrases that no document has. `cross_fields` gets the extra reading in each field, which does not find a text that is split among them. A query does not get it if its own words are lost to `stop`, `unique` or `shingle` after the synonyms, since that looks like a rule that replaces them.
+One cure for that last case is untried: comparing the tokens just before and after the synonym filter would tell a replaced word from a lost one.
 
 **Cost.** A field whose analyzer has synonyms or `word_delimiter_graph` analyzes each query's text once or twice more, and a text that branches gets one more phrase. Not measured.
 
-**Test.** `RandomSynonymsTest.aTextFindsItself`, which fails without the fix.
+**Test.** `RandomSynonymsTest.aTextFindsItself` and `FurtherReadingTest.aTangledTextFindsItselfAcrossFields`, which fail without the fix.

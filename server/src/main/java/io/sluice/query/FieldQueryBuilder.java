@@ -133,9 +133,28 @@ final class FieldQueryBuilder extends QueryBuilder {
         Query usual = graph == null
                 ? super.createFieldQuery(analyzer, operator, field.name(), text, false, 0)
                 : new GraphWords(operator, word -> queryOf(word, false, 0), this::waysOf).build(graph);
-        if (usual == null || indexed == null || (graph == null && indexed.isFoundByWords())) return usual;
-        PhraseQuery own = asIndexed(indexed);
+        if (usual == null) return null;
+        if (group.size() > 1 && Trait.TANGLES_PATHS.isOf(analyzer)) return orOwnWordsInAnyField(usual, text, graph);
+        PhraseQuery own = ownWords(indexed, graph);
         return own == null ? usual : new OrOwnWords(usual, own, asOneWord(own));
+    }
+
+    private Query orOwnWordsInAnyField(Query usual, String text, @Nullable WordGraph graph) {
+        List<Query> any = new ArrayList<>();
+        group.forEach((member, boost) -> {
+            if (!(member instanceof MappedText words)) return;
+            PhraseQuery own = new FieldQueryBuilder(matcher, member, analyzer, Map.of(member, 1f), 0)
+                    .ownWords(
+                            IndexedText.ifUnlike(
+                                    analyzer, words, text, matcher.scope().meter()),
+                            graph);
+            if (own != null) any.add(Queries.boost(own, boost * asOneWord(own)));
+        });
+        return any.isEmpty() ? usual : new OrOwnWords(usual, Queries.best(any, 0), 1);
+    }
+
+    private @Nullable PhraseQuery ownWords(@Nullable IndexedText indexed, @Nullable WordGraph graph) {
+        return indexed == null || (graph == null && indexed.isFoundByWords()) ? null : asIndexed(indexed);
     }
 
     /** Indexing through a spoiled graph can tear a wording and all its synonyms apart. It is then also searched as it is indexed. */

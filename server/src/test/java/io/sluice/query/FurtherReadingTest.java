@@ -51,6 +51,24 @@ class FurtherReadingTest {
         assertThat(index.count(json(query.replace("%s", "wi-fi hub")))).isOne();
     }
 
+    @Test
+    void aTangledTextFindsItselfAcrossFields() throws IOException {
+        Schema schema =
+                Schema.of(json("""
+                {'corrected': true, 'analysis': {
+                 'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['ny, big apple, new york, new york city', 'tv, television set']}},
+                 'analyzer': {'default': {'tokenizer': 'standard', 'filter': ['same', 'unique']}}}}"""), json("{'properties': {'title': {'type': 'text'}, 'body': {'type': 'text'}}}"));
+        var index = new MemoryIndex(
+                schema,
+                List.of(
+                        json("{'title': 'big apple tv', 'body': 'oak'}"),
+                        json("{'title': 'oak', 'body': 'big apple tv'}"),
+                        json("{'title': 'big apple', 'body': 'oak'}"),
+                        json("{'title': 'apple', 'body': 'tv'}")));
+        assertThat(index.search(json("""
+                {'multi_match': {'query': 'big apple tv', 'fields': ['title^2', 'body'], 'type': 'cross_fields', 'operator': 'and'}}"""))).containsOnlyKeys("d0", "d1");
+    }
+
     private static JsonNode anyOf(String type, String text, int count) {
         return json("{'bool': {'should': %s}}"
                 .formatted(IntStream.range(0, count)
