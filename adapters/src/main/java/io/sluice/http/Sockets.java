@@ -9,6 +9,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
 /** What the kernel knows of a socket, and can do for it. */
 public final class Sockets {
     private static final int SOL_SOCKET = 1;
+    private static final int TCP_ESTABLISHED = 1;
     private static final ChannelOption<Integer> SO_BINDTOIFINDEX =
             new IntegerUnixChannelOption("SO_BINDTOIFINDEX", SOL_SOCKET, 62);
 
@@ -26,14 +27,25 @@ public final class Sockets {
         }
     }
 
-    /** How long ago data last came from the peer, to a tick of the kernel's clock. Only Linux tells, so elsewhere it is 0. */
+    /** How long ago data last came from the peer, to a tick of the kernel's clock. Only Linux tells, and only of an open socket. Otherwise it is -1. */
     public static long silentMillis(Channel channel) {
         try {
             return channel instanceof EpollSocketChannel socket && socket.isActive()
                     ? socket.tcpInfo().lastDataRecv()
-                    : 0;
+                    : -1;
         } catch (ChannelException _) {
-            return 0;
+            return -1;
+        }
+    }
+
+    /** Whether either end has closed it. Only Linux tells of a close that has yet to be read. */
+    public static boolean isClosing(Channel channel) {
+        try {
+            return !channel.isActive()
+                    || (channel instanceof EpollSocketChannel socket
+                            && socket.tcpInfo().state() != TCP_ESTABLISHED);
+        } catch (ChannelException _) {
+            return true;
         }
     }
 

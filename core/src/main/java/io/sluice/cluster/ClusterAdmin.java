@@ -6,7 +6,6 @@ import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** What an operator can ask of the cluster, through any node. No call blocks. */
 public interface ClusterAdmin {
@@ -16,13 +15,20 @@ public interface ClusterAdmin {
     /**
      * Starts to move copies from one node to another, and completes once no change of controller can lose that. A primary may
      * move to one of its replicas, which swaps their roles. If one makes no sense it fails with a 400, and none starts.
-     *
-     * @param awaited whether the operator still waits. If not, the order fails with a 503 rather than undo a later one
      */
-    CompletableFuture<Void> move(List<Move> moves, BooleanSupplier awaited);
+    CompletableFuture<Void> move(List<Move> moves, Origin origin);
 
     /** Starts or stops emptying a node, and completes as a move does. */
-    CompletableFuture<Void> drain(String node, boolean draining, BooleanSupplier awaited);
+    CompletableFuture<Void> drain(String node, boolean draining, Origin origin);
+
+    /** The request that gave an order. Once nobody waits for it, the order fails with a 503 rather than undo a later one. */
+    interface Origin {
+        boolean isAwaited();
+
+        long leastAgeMillis();
+
+        long mostAgeMillis();
+    }
 
     record Move(ShardId shard, String from, String to) {
         public static Move readFrom(Decoder in) {

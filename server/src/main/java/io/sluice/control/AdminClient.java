@@ -20,9 +20,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -52,8 +52,12 @@ final class AdminClient implements ClusterAdmin {
     }
 
     static void serve(
-            Transport transport, Supplier<Layout> layout, Function<Consumer<Planner>, CompletableFuture<Void>> office) {
-        OrderTickets tickets = new OrderTickets(() -> layout.get().epoch());
+            Transport transport,
+            Agent agent,
+            LongSupplier millis,
+            Function<Consumer<Planner>, CompletableFuture<Void>> office) {
+        OrderTickets tickets = new OrderTickets(() -> agent.layout().epoch(), millis);
+        agent.onChange(_ -> tickets.noticeEpoch());
         transport.register(
                 Actions.TICKET,
                 (_, _) -> CompletableFuture.completedFuture(
@@ -94,14 +98,14 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> move(List<Move> moves, BooleanSupplier awaited) {
+    public CompletableFuture<Void> move(List<Move> moves, Origin origin) {
         return order(
-                Actions.MOVE, (out, attempt) -> out.list(moves, Move::writeTo).flag(attempt > 1), awaited, 1);
+                Actions.MOVE, (out, attempt) -> out.list(moves, Move::writeTo).flag(attempt > 1), origin, 1);
     }
 
     @Override
-    public CompletableFuture<Void> drain(String node, boolean draining, BooleanSupplier awaited) {
-        return order(Actions.DRAIN, (out, _) -> out.string(node).flag(draining), awaited, 1);
+    public CompletableFuture<Void> drain(String node, boolean draining, Origin origin) {
+        return order(Actions.DRAIN, (out, _) -> out.string(node).flag(draining), origin, 1);
     }
 
     /**
@@ -109,16 +113,11 @@ final class AdminClient implements ClusterAdmin {
      * at the same controller, so it is not sent again.
      */
     private CompletableFuture<Void> order(
-            Transport.Action action, ObjIntConsumer<Encoder> request, BooleanSupplier awaited, int attempt) {
+            Transport.Action action, ObjIntConsumer<Encoder> request, Origin origin, int attempt) {
         String controller = layout.get().controller();
-        return transport
-                .call(controller, Actions.TICKET, Actions.EMPTY, ORDER_TIMEOUT)
+        return ticketFor(origin, controller)
                 .thenCompose(ticket -> {
-                    // Asked only now, so that whatever the operator orders after giving up has a later ticket.
-                    if (!awaited.getAsBoolean())
-                        throw new SluiceException(
-                                503, NO_CONTROLLER, "its client has left, or this node has stood still");
-                    Encoder out = Ticket.readFrom(new Decoder(ticket)).writeTo(new Encoder());
+                    Encoder out = ticket.writeTo(new Encoder());
                     request.accept(out, attempt);
                     return transport.call(controller, action, out.toBytes(), ORDER_TIMEOUT);
                 })
@@ -127,7 +126,6 @@ final class AdminClient implements ClusterAdmin {
                     if (!(Failures.unwrap(failure) instanceof SluiceException error) || error.status() != 503)
                         return CompletableFuture.failedFuture(failure);
                     if (attempt == ATTEMPTS
-                            || !awaited.getAsBoolean()
                             || (error instanceof UnreachableException unreachable && unreachable.timedOut())) {
                         return CompletableFuture.failedFuture(new SluiceException(
                                 503,
@@ -136,7 +134,23 @@ final class AdminClient implements ClusterAdmin {
                     }
                     return CompletableFuture.runAsync(
                                     () -> {}, CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS))
-                            .thenCompose(_ -> order(action, request, awaited, attempt + 1));
+                            .thenCompose(_ -> order(action, request, origin, attempt + 1));
                 });
+    }
+
+    private CompletableFuture<Ticket> ticketFor(Origin origin, String controller) {
+        return draw(controller).thenCompose(first -> {
+            // Asked only now, so that whatever the operator orders after giving up has a later ticket.
+            if (origin.isAwaited()) return CompletableFuture.completedFuture(first);
+            // The date is as vague as the call was slow, and a slow first call is the usual reason for leaving.
+            long leastAge = origin.leastAgeMillis();
+            return draw(controller).thenApply(second -> second.backdated(leastAge, origin.mostAgeMillis()));
+        });
+    }
+
+    private CompletableFuture<Ticket> draw(String controller) {
+        return transport
+                .call(controller, Actions.TICKET, Actions.EMPTY, ORDER_TIMEOUT)
+                .thenApply(reply -> Ticket.readFrom(new Decoder(reply)));
     }
 }

@@ -6,6 +6,7 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.Registration;
+import io.sluice.runtime.Scheduler;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +60,7 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
     public void start(Host host) {
         agent.serve(host);
         agent.start();
-        AdminClient.serve(transport, agent::layout, office::order);
+        AdminClient.serve(transport, agent, Scheduler.system()::millis, office::order);
         office.start();
     }
 

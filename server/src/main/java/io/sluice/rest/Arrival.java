@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.cluster.ClusterAdmin;
 import io.sluice.error.SluiceException;
 import io.sluice.write.route.Age;
 import java.time.Duration;
@@ -22,7 +23,7 @@ public final class Arrival {
      * For a request whose headers have just been read.
      *
      * @param stoodMillis from {@link Standstills}
-     * @param silentMillis how long ago its connection last received anything
+     * @param silentMillis how long ago its connection last received anything, or -1 if that is not known
      */
     Arrival(LongSupplier stoodMillis, LongSupplier silentMillis, BooleanSupplier clientLeft) {
         this.stoodMillis = stoodMillis;
@@ -42,15 +43,39 @@ public final class Arrival {
     /** Since its headers were read, or since the whole of it lay in the socket if that was earlier. */
     public Age age() {
         long silent = silentMillis.getAsLong();
-        long sinceRead = Duration.ofNanos(System.nanoTime() - readNanos).toMillis();
+        long sinceRead = sinceReadMillis();
         return silent - sinceRead > LEAST_SOCKET_MILLIS
                 ? new Age(silent - USUAL_TICK_MILLIS, silent + USUAL_TICK_MILLIS)
                 : new Age(sinceRead, sinceRead + 1);
     }
 
-    /** Whether its client is known to wait for it. A node that has stood still may not have seen the client leave. */
-    public boolean isAwaited() {
-        return !clientLeft.getAsBoolean() && stoodMillis() == 0;
+    /** Call it early, since a socket that has closed no longer tells how long the request lay in it. */
+    public ClusterAdmin.Origin asOrigin() {
+        long askedAt = sinceReadMillis();
+        long silent = silentMillis.getAsLong();
+        long mostInSocket = silent < 0 ? Standstills.LEAST_MILLIS : Math.max(0, silent + USUAL_TICK_MILLIS - askedAt);
+        long leastInSocket = Math.max(0, silent - LEAST_SOCKET_MILLIS - sinceReadMillis());
+        return new ClusterAdmin.Origin() {
+            @Override
+            public boolean isAwaited() {
+                // A node that has stood still may not have seen the client leave.
+                return !clientLeft.getAsBoolean() && stoodMillis() == 0;
+            }
+
+            @Override
+            public long leastAgeMillis() {
+                return sinceReadMillis() + leastInSocket;
+            }
+
+            @Override
+            public long mostAgeMillis() {
+                return sinceReadMillis() + 1 + mostInSocket;
+            }
+        };
+    }
+
+    private long sinceReadMillis() {
+        return Duration.ofNanos(System.nanoTime() - readNanos).toMillis();
     }
 
     /** Throws a 503 if it may have stood for longer. Call it before the request changes anything. */

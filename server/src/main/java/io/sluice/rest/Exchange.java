@@ -80,7 +80,9 @@ final class Exchange {
                 standstills.onRequest(),
                 () -> Sockets.silentMillis(
                         VertxInternals.handlerOf(http.connection()).channel()),
-                () -> clientLeft);
+                () -> clientLeft
+                        || Sockets.isClosing(
+                                VertxInternals.handlerOf(http.connection()).channel()));
         this.backlog = backlog;
         this.services = services;
         this.context = context;

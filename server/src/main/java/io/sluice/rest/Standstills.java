@@ -15,7 +15,7 @@ final class Standstills {
     private static final long TICK_MILLIS = 500;
 
     /** A shorter gap is within the slack that a client should leave. */
-    private static final long LEAST_MILLIS = 2_000;
+    static final long LEAST_MILLIS = 2_000;
 
     /** Running time for a node that wakes to read the headers that are waiting for it. */
     private static final long BACKLOG_MILLIS = 3_000;

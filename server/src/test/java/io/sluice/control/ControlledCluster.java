@@ -224,7 +224,8 @@ final class ControlledCluster implements AutoCloseable {
                     .forEach(member -> convicted.add(member.name())));
             AdminClient.serve(
                     this,
-                    agent::layout,
+                    agent,
+                    () -> nowMillis,
                     order -> controller == null
                             ? CompletableFuture.failedFuture(AdminClient.noController("none here"))
                             : CompletableFuture.completedFuture(order).thenCompose(controller::order));

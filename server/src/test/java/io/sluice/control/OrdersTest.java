@@ -9,7 +9,6 @@ import io.sluice.cluster.Layout;
 import io.sluice.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -150,7 +149,7 @@ class OrdersTest {
         giveUpOn(Actions.DRAIN, () -> drain(true));
         if (controllerChanges) cluster.elect(NEXT);
         cluster.runFor(2_000);
-        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false, () -> true));
+        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false, FakeOrigin.patient()));
         cluster.elect(OLD);
         cluster.runFor(10_000);
         assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isFalse();
@@ -172,7 +171,7 @@ class OrdersTest {
         cluster.network = (from, _, action) -> from.equals(CLIENT) && action.equals(Actions.DRAIN) ? 300 : 1;
         CompletableFuture<Void> slow = drain(true);
         cluster.runFor(10);
-        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false, () -> true));
+        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false, FakeOrigin.patient()));
         cluster.await(slow);
         assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isTrue();
     }
@@ -182,13 +181,52 @@ class OrdersTest {
     void anOrderWhoseClientHasLeftUndoesNoLaterOne(boolean hasTicket) throws Exception {
         Transport.Action held = hasTicket ? Actions.DRAIN : Actions.TICKET;
         cluster.network = (from, _, action) -> from.equals(CLIENT) && action.equals(held) ? 300 : 1;
-        AtomicBoolean awaited = new AtomicBoolean(true);
-        CompletableFuture<Void> slow = cluster.adminOf(CLIENT).drain(TARGET, true, awaited::get);
+        FakeOrigin origin = new FakeOrigin(cluster::nowMillis);
+        CompletableFuture<Void> slow = cluster.adminOf(CLIENT).drain(TARGET, true, origin);
         cluster.runFor(10);
-        awaited.set(false);
-        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false, () -> true));
+        origin.leave();
+        cluster.await(cluster.adminOf(SLOW).drain(TARGET, false, FakeOrigin.patient()));
         assertThatThrownBy(() -> cluster.await(slow)).hasMessageContaining("no controller confirmed the order");
         assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isFalse();
+    }
+
+    @Test
+    void anOrderWhoseClientHasLeftRunsDespiteEarlierAndUnrelatedOnes() throws Exception {
+        cluster.await(drain(false));
+        CompletableFuture<Void> left = drainAndLeave(true, 300);
+        cluster.await(cluster.adminOf(SLOW).drain(NEXT, false, FakeOrigin.patient()));
+        cluster.await(left);
+        assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 400})
+    void theLaterOfTwoOrdersWhoseClientsHaveLeftStands(int firstHeldMillis) throws Exception {
+        CompletableFuture<Void> first = drainAndLeave(false, firstHeldMillis);
+        cluster.await(drainAndLeave(true, 300));
+        cluster.await(first.exceptionally(_ -> null));
+        assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @Test
+    void anOrderWhoseClientHasLeftUndoesNoneThatAnotherControllerTook() throws Exception {
+        CompletableFuture<Void> left = drainAndLeave(true, 3_000);
+        cluster.await(drain(false));
+        cluster.elect(NEXT);
+        cluster.runFor(3_000);
+        assertThatThrownBy(() -> cluster.await(left)).hasMessageContaining("overtaken");
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isFalse();
+    }
+
+    /** Its first call for a ticket is held up. */
+    private CompletableFuture<Void> drainAndLeave(boolean draining, int heldMillis) {
+        cluster.runFor(10);
+        cluster.network = (_, _, action) -> action.equals(Actions.TICKET) ? heldMillis : 1;
+        FakeOrigin origin = new FakeOrigin(cluster::nowMillis);
+        CompletableFuture<Void> order = cluster.adminOf(CLIENT).drain(TARGET, draining, origin);
+        origin.leave();
+        cluster.network = (_, _, _) -> 1;
+        return order;
     }
 
     /** That order arrives about 10 s after its sender has given up. */
@@ -200,11 +238,12 @@ class OrdersTest {
     }
 
     private CompletableFuture<Void> move(String from, String to) {
-        return cluster.adminOf(CLIENT).move(List.of(new ClusterAdmin.Move(cluster.shard(), from, to)), () -> true);
+        return cluster.adminOf(CLIENT)
+                .move(List.of(new ClusterAdmin.Move(cluster.shard(), from, to)), FakeOrigin.patient());
     }
 
     private CompletableFuture<Void> drain(boolean draining) {
-        return cluster.adminOf(CLIENT).drain(TARGET, draining, () -> true);
+        return cluster.adminOf(CLIENT).drain(TARGET, draining, FakeOrigin.patient());
     }
 
     private void beginHandOver(int millis) {

@@ -1,6 +1,7 @@
 package io.sluice.cluster.plan;
 
 import io.sluice.cluster.Layout;
+import io.sluice.control.FakeOrigin;
 import io.sluice.coordinator.CoordinatorServer;
 import io.sluice.coordinator.CoordinatorSettings;
 import io.sluice.security.Security;
@@ -66,7 +67,7 @@ public final class ControllerDrill {
         await(() -> first.cluster.layout().nodes().size() == 2);
         for (int i = 0; i < size - 1; i++) nodes.add(new DrillNode(site, i, size));
         await(() -> first.cluster.layout().nodes().size() == size + 1);
-        first.cluster.admin().drain(first.name, true, () -> true).join();
+        first.cluster.admin().drain(first.name, true, FakeOrigin.patient()).join();
         site.createIndex(shards);
         await(() -> layout().shards().size() == shards && isSettled());
         nodes.getFirst().cluster.onChange(layout -> {

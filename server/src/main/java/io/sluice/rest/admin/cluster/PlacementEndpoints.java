@@ -22,7 +22,6 @@ import io.sluice.shard.LogLoss;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** Moving a copy and draining a node. Both answer once every live node has the order, and the work follows. */
 public final class PlacementEndpoints {
@@ -63,9 +62,9 @@ public final class PlacementEndpoints {
         JsonNode commands = Bodies.object(request.json(), "reroute", "commands").path("commands");
         if (!commands.isArray() && !commands.isMissingNode())
             throw SluiceException.parsing("[commands] must be an array");
-        BooleanSupplier awaited = admit(request);
+        ClusterAdmin.Origin origin = admit(request);
         return resolver.lookUp(catalog -> RerouteCommands.parse(catalog, commands))
-                .thenCompose(parsed -> parsed.run(admin, logLoss, awaited))
+                .thenCompose(parsed -> parsed.run(admin, logLoss, origin))
                 .thenApply(RestResponse::ok);
     }
 
@@ -75,10 +74,10 @@ public final class PlacementEndpoints {
         return admin.drain(node, draining, admit(request)).thenCompose(_ -> progress(node));
     }
 
-    /** Refuses an order that may have waited out a pause, and with it a later order. Returns whether its client still waits. */
-    private static BooleanSupplier admit(RestRequest request) {
+    /** Refuses an order that may have waited out a pause, and with it a later order. */
+    private static ClusterAdmin.Origin admit(RestRequest request) {
         request.arrival().requireWithin(Duration.ZERO);
-        return request.arrival()::isAwaited;
+        return request.arrival().asOrigin();
     }
 
     private String knownNode(RestRequest request) {

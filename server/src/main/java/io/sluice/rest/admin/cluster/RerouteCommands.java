@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * The commands of one {@code _cluster/reroute}. If one is refused, none starts.
@@ -69,13 +68,13 @@ record RerouteCommands(List<Move> moves, Set<Target> stale) {
     }
 
     /** Completes with the answer's body. */
-    CompletableFuture<ObjectNode> run(ClusterAdmin admin, LogLoss logLoss, BooleanSupplier awaited) {
+    CompletableFuture<ObjectNode> run(ClusterAdmin admin, LogLoss logLoss, ClusterAdmin.Origin origin) {
         List<Loss> losses = new ArrayList<>();
         CompletableFuture<?> steps = CompletableFuture.completedFuture(null);
         for (Target target : stale)
             steps = steps.thenCompose(_ -> logLoss.assess(target.shard()))
                     .thenAccept(assessment -> losses.add(requireDamage(target, assessment)));
-        if (!moves.isEmpty()) steps = steps.thenCompose(_ -> admin.move(moves, awaited));
+        if (!moves.isEmpty()) steps = steps.thenCompose(_ -> admin.move(moves, origin));
         return steps.thenCompose(_ -> CompletableFuture.allOf(losses.stream()
                         .map(loss -> loss.assessment().accept().get())
                         .toArray(CompletableFuture<?>[]::new)))
