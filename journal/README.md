@@ -118,17 +118,19 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [An aggregation's answer compiled synonyms on a network thread](bugs/answer-compiles-on-network-thread.md)
 - [A backup bucket took no copy once a cluster had started on it, and had no limit](bugs/backup-refuses-after-a-look.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
+- [Many bad items with new fields failed their whole bulk](bugs/bad-items-stall-bulk.md)
 - [`>5` on a query string's default field was taken for a word](bugs/bare-comparison-was-a-word.md)
 - [A write that waited for a blocked network thread overwrote a newer one](bugs/blocked-network-thread.md)
 - [A boolean's sort value was refused as text](bugs/boolean-search-after-text.md)
 - [A boosted `min_score` had hits, but a total of 0 and empty facets](bugs/boost-dropped-from-min-score.md)
 - [A boost made `query_string` ignore `minimum_should_match`](bugs/boost-drops-minimum-should-match.md)
+- [A `boosting` query lost its boost around a `function_score`](bugs/boosting-loses-its-boost.md)
 - [A node with an older mapping showed buckets as those of an unmapped field](bugs/buckets-shown-by-old-mapping.md)
 - [A bulk went on after a 429](bugs/bulk-after-a-429.md)
 - [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
 - [The manual understated how long changes made during a merge delay a checkpoint](bugs/carry-over-delays-checkpoint.md)
 - [Writes that added a field failed for as long as one node could not write the catalog](bugs/catalog-fails-for-one-node.md)
-- [A node that cannot write the catalog stays primary if the one peer that it asks cannot either (open)](bugs/catalog-trial-asks-one-peer.md)
+- [A node that could not write the catalog stayed primary if the one peer that it asked could not either](bugs/catalog-trial-asks-one-peer.md)
 - [A second list of synonyms lost an entry that the first one touched](bugs/chained-synonyms-lost-entry.md)
 - [With two `synonym_graph` filters at indexing, `match` missed its own text](bugs/chained-synonyms-match-misses.md)
 - [A second `synonym_graph` filter read its rules without the first](bugs/chained-synonyms.md)
@@ -138,10 +140,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A failover onto a node that could not claim shards freed one every 8 s](bugs/claims-wait-for-a-trial-each.md)
 - [A cluster on a copy of a bucket called the original's nodes](bugs/clone-calls-original.md)
 - [A clone of a machine answered beside its original](bugs/clone-skips-the-lease.md)
+- [An outage of the store let a clone take a running cluster for gone](bugs/clone-wins-by-an-outage.md)
 - [A scroll or point in time went on reading a closed index](bugs/closed-index-read-by-view.md)
 - [Segments that were closed stayed in the heap, and ended a small node](bugs/closed-segments-end-node.md)
 - [`export` and `load` waited for ever on a connection that fell silent inside an answer](bugs/command-waits-for-half-an-answer.md)
 - [`status` and the other commands failed or stood with one node hung](bugs/commands-and-a-hung-node.md)
+- [A controller that alone cannot write the roll stays in office (open)](bugs/controller-cannot-write-roll.md)
 - [Two controllers stayed in office when one could not write its beat](bugs/controller-that-cannot-beat.md)
 - [A node without the store became the controller](bugs/controller-without-the-store.md)
 - [`copy-snapshot` did not check the manifests that it copied](bugs/copy-leaves-manifest-unchecked.md)
@@ -153,6 +157,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A damaged owner record or head outlived its deleted index](bugs/damage-outlives-its-index.md)
 - [One damaged definition kept every node from starting](bugs/damaged-definition-stops-cluster.md)
 - [A damaged list of pins was never written again](bugs/damaged-pins-stay.md)
+- [A damaged copy of the roll stayed, and could bring back an old roll](bugs/damaged-roll-stays.md)
 - [The only way past a damaged log slot deleted the whole index](bugs/damaged-slot-no-way-out.md)
 - [A damaged snapshot record kept every shard's garbage](bugs/damaged-snapshot-keeps-garbage.md)
 - [A number for a date was read as milliseconds, whatever the field's format](bugs/date-number-read-as-millis.md)
@@ -172,11 +177,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [With no controller, deleting one index stopped the writes of all others](bugs/deletion-without-a-controller.md)
 - [One document on an n-gram field ended its primary](bugs/document-ends-every-node.md)
 - [A dropped node exited if it returned while the others lacked the coordinator](bugs/dropped-node-exits.md)
-- [A dropped node cannot return while the coordinator is down (open)](bugs/dropped-node-needs-coordinator.md)
+- [A dropped node could not return while the coordinator was down (partly open)](bugs/dropped-node-needs-coordinator.md)
 - [The side that a partition had dropped used an old alias](bugs/dropped-side-returns.md)
 - [A point in time that had ended stopped cleanup for its whole keep-alive](bugs/ended-view-stops-cleanup.md)
 - [A query of only exclusions matched nothing when two of them were equal](bugs/equal-exclusions-match-nothing.md)
 - [A request that got 500s and 503s in turn never counted as failing](bugs/errors-amid-refusals-unseen.md)
+- [An expelled node took its name back while it stopped](bugs/expelled-node-registers-again.md)
 - [An expired delete marker can return after a failover](bugs/expired-marker-returns.md)
 - [One accepted document failed the export of its index](bugs/export-deep-document.md)
 - [`export` failed on documents of 40 KB](bugs/export-page-too-large.md)
@@ -190,11 +196,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`filter_path` emptied the error of a write or get by id](bugs/filter-path-empties-error.md)
 - [A long `filter_path` held a network thread for seconds](bugs/filter-path-stalled-node.md)
 - [A long filter under a `terms` aggregation got a 413, which 0.2.0 answered](bugs/filter-under-terms-refused.md)
+- [A node's first write to another could be applied after it had been given up](bugs/first-call-dated-by-a-guess.md)
 - [The first segments of many wide shards filled the heap](bugs/first-segments-end-node.md)
 - [A frozen side that had been dropped took the roll back](bugs/frozen-side-retakes-roll.md)
 - [One full replica node made primaries rewrite their shards without end](bugs/full-replica-merges-without-end.md)
 - [Four fuzzy words could not be highlighted on a wide index](bugs/fuzzy-highlight-refused.md)
 - [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)
+- [One word of a synonym matched alone, beside a stop word](bugs/gap-splits-synonym.md)
+- [A search with aggregations outlasted its timeout while its gatherer waited for a mapping](bugs/gatherer-waits-past-timeout.md)
 - [A get through an alias got a 404 after five redirects](bugs/get-404-after-redirects.md)
 - [Gets with `stored_fields` ended a node](bugs/get-stored-fields-ends-node.md)
 - [On a busy store, one refused replica slowed its writer without end](bugs/giving-way-without-end.md)
@@ -202,6 +211,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Nodes without the coordinator kept the restarted rest from electing a controller](bugs/half-the-nodes-block-restart.md)
 - [A drain was forgotten when a partition healed](bugs/heal-forgets-orders.md)
 - [Health stayed green with no controller, and a cut-off node stayed ready](bugs/health-and-readiness-without-a-controller.md)
+- [The endings in a text's further readings ended a node](bugs/hidden-endings-end-node.md)
 - [The high-level Java client's multi-gets found nothing, and its creates were refused](bugs/high-level-client-stand-ins.md)
 - [Highlighting a phrase ran on after the timeout](bugs/highlight-outlives-timeout.md)
 - [One text with many words under a prefix failed a highlighted search](bugs/highlighted-prefix-too-many-clauses.md)
@@ -214,6 +224,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Reported lag was too low for a replica that heard late](bugs/lag-counted-from-hearing.md)
 - [A large document that fitted alone got a 413 beside others](bugs/large-document-refused-for-good.md)
 - [A damaged file of 32 MiB or more was served after a restart](bugs/large-file-served-unchecked.md)
+- [A change did not wait out a node that became absent during it](bugs/late-absence-skips-lease.md)
 - [A slot that was never lost got the marker of a lost one](bugs/late-marker-of-a-stored-slot.md)
 - [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
 - [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
@@ -236,6 +247,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
 - [Raising `refresh_interval` made a healthy shard refuse writes](bugs/longer-refresh-refused-writes.md)
 - [A bucket that had lost its catalog was taken for an empty one](bugs/lost-catalog-starts-anew.md)
+- [A node went on claiming a shard that another had long taken](bugs/lost-claim-never-ends.md)
 - [A store that lost a log's last slots lost their writes in silence](bugs/lost-last-slot.md)
 - [Under a cap far below the need, replicas refuse searches (partly open)](bugs/low-cap-refuses.md)
 - [One call with 30,000 alias actions held up every new field](bugs/many-aliases.md)
@@ -253,11 +265,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A planned move held writes while the shard flushed](bugs/move-waited-for-a-flush.md)
 - [One bad value failed a whole `_msearch`](bugs/msearch-fails-whole.md)
 - [The high-level Java client's `_msearch` in a point in time was refused](bugs/msearch-point-in-time-refused.md)
+- [A process that got its name back did not wait out its twin](bugs/name-taken-back-skips-wait.md)
 - [`terms` and `cardinality` merged -0.0 with 0.0](bugs/negative-zero.md)
+- [A cut-off node left a new index out of a pattern](bugs/new-index-missed-by-pattern.md)
 - [An answer that could never fit got a 500 or a 429](bugs/no-room-wrong-status.md)
 - [The high-level Java client could not use `flags` of `simple_query_string`](bugs/numeric-flags-refused.md)
 - [A 404 or 412 that a request cannot have ended the process](bugs/odd-store-error-ends-node.md)
 - [Refuted: a restore could make documents of 0.1.0 pass for current](bugs/old-documents-taken-for-current.md)
+- [An old index with very long field names does not open on the same heap (partly open)](bugs/old-long-names-do-not-open.md)
 - [A node of the last release held the upgraded cluster's election](bugs/old-node-takes-election.md)
 - [Documents of 0.1.0 sorted as infinitely far by a subfield or a `copy_to` target](bugs/old-places-sorted-as-far.md)
 - [A roll that was read long ago made healthy nodes refuse](bugs/old-roll-refuses.md)
@@ -269,7 +284,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
 - [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)
 - [Moves and drains were forgotten in a restart of the whole cluster](bugs/orders-forgotten-in-a-restart.md)
-- [Searching a text as it was indexed uses up clauses, and is not highlighted (open)](bugs/own-words-use-up-clauses.md)
+- [A search that can never fit is told to try again](bugs/oversized-search-told-to-retry.md)
+- [A phrase that was found as it was indexed had no highlight](bugs/own-words-hit-not-highlighted.md)
+- [One word met a `minimum_should_match` of 2](bugs/own-words-meet-any-minimum.md)
+- [Searching a text as it was indexed used up clauses](bugs/own-words-use-up-clauses.md)
 - [Searching a text "as it was indexed" gave wrong hits](bugs/own-words-wrong-hits.md)
 - [One unreadable owner record stopped the searches of a writer's other shards](bugs/owner-read-stops-searches.md)
 - [A page of another segment passed the checks of stored fields](bugs/page-of-another-segment.md)
@@ -279,7 +297,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Facets with prefixes or fuzzy words were refused for memory that they never took](bugs/pattern-filters-refused.md)
 - [`\G` in a pattern matched at every place](bugs/pattern-last-match-anchor.md)
 - [A paused cluster woke and served beside its successor](bugs/paused-cluster-wakes.md)
-- [A drain that waited in a paused node undoes its own end (open)](bugs/paused-drain-undoes-its-end.md)
+- [A drain that waited in a paused node undid its own end](bugs/paused-drain-undoes-its-end.md)
 - [A phrase ran on after its timeout, and took every search thread](bugs/phrase-outlives-timeout.md)
 - [Connections that sent probes and read nothing ended a node](bugs/pipelined-requests.md)
 - [The aggregations of a point in time followed the newest mapping](bugs/point-in-time-aggregations-new-mapping.md)
@@ -289,20 +307,23 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One accepted number made `pretty` and `filter_path` a 500](bugs/pretty-huge-exponent.md)
 - [A move or failover gave the primary to a copy that lacked a large merge](bugs/primary-went-to-a-lagging-copy.md)
 - [A key from a test of the store closed a backup bucket](bugs/probe-key-closes-backup.md)
+- [Beside an operator, a query string counted several words as one](bugs/query-string-minimum-counts-runs.md)
 - [A catalog change that was queued when its node paused was made however late](bugs/queued-change-outlasts-a-pause.md)
 - [A long quoted text on a wide index got a 413](bugs/quoted-text-refused.md)
 - [A second outage of the store stopped searches early](bugs/read-dated-from-first-try.md)
 - [A read-only index took any settings that came with its block](bugs/read-only-took-settings.md)
-- [A refresh waits 10 s for a node that has stopped as planned (open)](bugs/refresh-waits-for-stopped-node.md)
+- [A refresh waited 10 s for a node that had stopped as planned](bugs/refresh-waits-for-stopped-node.md)
 - [A repeated alias swap was acknowledged without its barrier](bugs/repeated-swap-skips-barrier.md)
 - [`*,*,…` in an `_msearch` header took memory without bound](bugs/repeated-wildcards.md)
 - [A replaced node woke and served beside its twin](bugs/replaced-node.md)
 - [A `=>` rule removed words that a query still needed](bugs/replacing-synonyms-among-forms.md)
 - [Acknowledged writes ended each node that replayed them](bugs/replay-ends-every-node.md)
+- [Bad items whose ids came again with a new field failed their whole bulk](bugs/resent-bad-items-stall-bulk.md)
 - [A node that restarted inside a partition acknowledged changes alone](bugs/restart-founds-cluster.md)
 - [A restart read every file before it served](bugs/restart-reads-every-file.md)
 - [A planned restart reset connections](bugs/restart-resets-connections.md)
 - [A waiting restore answered 200 with no shard restored](bugs/restore-answers-200-early.md)
+- [A deleted index did not fit the nodes that had just held it](bugs/restore-refused-for-room.md)
 - [A write landed by an alias's old meaning after a restore had changed it](bugs/restore-skips-barrier.md)
 - [A restore by the high-level client left out a snapshot's closed indices](bugs/restore-skips-closed.md)
 - [A restore dropped an alias, or refused a sound snapshot for one](bugs/restore-spoils-aliases.md)
@@ -310,7 +331,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A retry that was held up for ten minutes could apply twice](bugs/retry-held-for-ten-minutes.md)
 - [A side for which the roll failed answered by an old alias](bugs/roll-fails-on-one-side.md)
 - [The whole cluster depended on one key](bugs/roll-has-one-key.md)
-- [A change of the roll that had lost could undo the one that had won (partly open)](bugs/roll-loser-comes-back.md)
+- [A change of the roll that had lost could undo the one that had won](bugs/roll-loser-comes-back.md)
 - [With no controller, reads of the roll starved the replicas under a low cap](bugs/roll-reads-starve-replicas.md)
 - [Rot in terms or doc values could outlive its disk](bugs/rot-became-permanent.md)
 - [Rot under a running node was searched](bugs/rot-reaches-search.md)
@@ -346,9 +367,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A text missed itself if one of its stop words had a synonym](bugs/stop-word-synonym.md)
 - [A store that turned unsafe lost writes until its next test](bugs/store-turns-unsafe.md)
 - [Settings were stored with other text than was accepted](bugs/stored-settings-differ.md)
+- [A deletion that the store held up stalled requests for other indices](bugs/stuck-deletion-stalls-others.md)
+- [Deleting an index whose `begun/` marks were stuck sealed a healthy writer](bugs/stuck-mark-seals-writer.md)
 - [Two copies that could not be loaded held up every drain](bugs/stuck-moves-blocked-drains.md)
 - [One shard whose upload kept failing stopped every index on its writer](bugs/stuck-upload-stopped-its-writer.md)
-- [A write that fails everywhere keeps a node's own failing log from being tried (open)](bugs/stuck-write-hides-failing-log.md)
+- [A write that failed everywhere kept a node's own failing log from being tried](bugs/stuck-write-hides-failing-log.md)
 - [A bucket with versioning suspended kept a marker for every deleted object](bugs/suspended-versioning-keeps-markers.md)
 - [An alias swap failed an item because another index had its id](bugs/swap-fails-item-with-shared-id.md)
 - [Each word with two equal forms doubled the lookup of a synonym](bugs/synonym-lookup-doubles.md)
@@ -372,19 +395,24 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Filters with `match_phrase_prefix` ended a node](bugs/unfinished-phrase-filters-end-node.md)
 - [Four differences from OpenSearch were meant, but not listed](bugs/unlisted-differences.md)
 - [A copy that could not open its folder stopped its writer's cleanup](bugs/unopened-copy-stops-cleanup.md)
+- [A bad item failed the next update of its id, if a good item had asked for the same field](bugs/unparsed-bad-item-spoils-next.md)
 - [A 414 or 431 had no error body](bugs/unreadable-request-empty-error.md)
 - [Too many trailers, or a bad chunk, got no answer](bugs/unreadable-trailers-unanswered.md)
 - [A node ran without the flag that keeps JDK 25 from dropping locks](bugs/unsafe-compiler-flag.md)
+- [A deletion whose node died told nobody, and later writes were lost](bugs/untold-deletion-takes-writes.md)
 - [An update dropped a number that was the same double as the old one](bugs/update-drops-close-decimal.md)
 - [An update of a large array ended its primary, and then the next](bugs/update-ends-every-node.md)
 - [An update made rot on the primary's disk permanent](bugs/update-keeps-damage.md)
 - [A new node upgraded the bucket beside running old ones](bugs/upgrade-beside-old-nodes.md)
 - [Two fixes changed what an old index's definition meant](bugs/upgrade-changes-readings.md)
+- [The upgrade from 0.1.0 wrote half a surrogate pair as a question mark](bugs/upgrade-spoils-half-a-pair.md)
+- [`sluice user` commands that overlapped lost each other's changes](bugs/user-commands-race.md)
 - [`verify` called a sound bucket damaged when the store refused its keys](bugs/verify-calls-refusal-damage.md)
 - [`verify` passed a damaged definition or list of borrowed objects](bugs/verify-misses-needed-objects.md)
 - [Cleanup undid its own deletes in a bucket that had had versioning](bugs/versioned-objects-came-back.md)
 - [The watch over files took a failed open for damage](bugs/watch-takes-failed-open-for-damage.md)
 - [Dates with week fields were misread when two threads parsed at once](bugs/week-dates-race.md)
+- [Many wide filters on a large segment ended a node](bugs/wide-clauses-end-node.md)
 - [Searches at once over different wide indices ended a node](bugs/wide-searches-end-node.md)
 - [Small segments of a wide index filled the heap](bugs/wide-segments-end-node.md)
 - [A log's witnesses could all be lost with its writer's zone](bugs/witnesses-in-one-zone.md)

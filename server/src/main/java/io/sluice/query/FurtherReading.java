@@ -2,6 +2,8 @@ package io.sluice.query;
 
 import java.io.IOException;
 import java.util.Objects;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * those by visiting the rewritten query, and is then shown only which fields this one reads. {@link QueryScope#further} bounds it instead.
  */
 public final class FurtherReading extends Query {
+    private static final int BYTES_FOR_A_SPAN_TERM = 3 << 10;
+
     private final Query query;
     private final boolean rewritten;
 
@@ -35,7 +39,18 @@ public final class FurtherReading extends Query {
     public Query rewrite(IndexSearcher searcher) throws IOException {
         if (rewritten) return this;
         Query plain = searcher.rewrite(query);
+        claimSpanTerms(plain);
         return plain instanceof MatchNoDocsQuery ? plain : new FurtherReading(plain, true);
+    }
+
+    /** An unfinished word has only now become its endings, whose weights are made before any clause is opened. */
+    private static void claimSpanTerms(Query plain) {
+        plain.visit(new QueryVisitor() {
+            @Override
+            public void consumeTerms(Query leaf, Term... terms) {
+                if (leaf instanceof SpanTermQuery) RequestWork.claim(BYTES_FOR_A_SPAN_TERM);
+            }
+        });
     }
 
     @Override

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Schema;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,26 @@ class FurtherReadingTest {
                 .isZero();
         assertThat(QueryCompiler.compile(schema, anyOf("match", "ab-#", 500), 0).phraseBytes())
                 .isGreaterThan(500 * 3 * 4_000);
+    }
+
+    @Test
+    void soAreTheEndingsThatTheyHideFromIt() throws IOException {
+        Schema schema = Schema.of(json("""
+                {'corrected': true, 'analysis': {'filter': {'names': {'type': 'synonym_graph', 'synonyms': ['usa, u s a']}},
+                 'analyzer': {'default': {'tokenizer': 'standard', 'filter': ['names', 'stop']}}}}"""), json("{'properties': {'title': {'type': 'text'}}}"));
+        var index = new MemoryIndex(
+                schema,
+                IntStream.range(0, 900)
+                        .mapToObj(n -> json("{'title': 'x usa s%d'}".formatted(n)))
+                        .toList());
+        var claimed = new LongAdder();
+
+        RequestWork.reportingTo(
+                claimed::add,
+                () -> index.search(
+                        json("{'match_phrase_prefix': {'title': {'query': 'x usa', 'max_expansions': 1000}}}")));
+
+        assertThat(claimed.sum()).isGreaterThan(900 * 2_000);
     }
 
     @Test
