@@ -13,4 +13,4 @@ Each thread that helps with a count opens the filters too, unclaimed, so filters
 That still claimed a clause that is never opened, because an earlier one matched every document. So 100 filters of `w*` over 400 fields with 15 such terms each got a 413 on 1 GB.
 A pattern is now [claimed as it is opened](wide-clauses-end-node.md), and not estimated. A fuzzy word's terms are still claimed beforehand.
 
-**Test.** `SearchMemoryTest.butNotForTermsThatTheyDoNotKeepOpen`, `aClauseThatIsNeverOpenedIsNotClaimedForItsTerms`, `aPatternTakesMoreInALargeSegment` and `filtersThatTakeMuchAreLeftToOneThread`. `soAreThoseThatStandForSeveralTerms` demanded 16 lists where Lucene opens one. It keeps its limits, with filters that differ and documents that have the terms.
+**Test.** `SearchMemoryTest.butNotForTermsThatTheyDoNotKeepOpen`, `aClauseThatIsNeverOpenedIsNotClaimedForItsTerms`, `soArePrefixesAndWildcards`, `aPatternTakesMoreInALargeSegment`, `filtersThatTakeMuchAreLeftToOneThread` and `aHelperThatCameBeforeTheyWereOpenClaimsItsOwnAndLeaves`. `soAreThoseThatStandForSeveralTerms` demanded 16 lists where Lucene opens one. It keeps its limits, with filters that differ and documents that have the terms.

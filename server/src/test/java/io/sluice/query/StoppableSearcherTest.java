@@ -84,10 +84,12 @@ class StoppableSearcherTest {
     @Test
     void theCopiesOfPositionsAreClaimed() throws IOException {
         AtomicLong claimed = new AtomicLong();
-        new StoppableSearcher(index(Collections.nCopies(10, "ha ho ".repeat(50_000))), claimed::addAndGet)
-                .search(withSynonym(Collections.nCopies(10, "ha"), "ho", 0), 10);
-        long oneDocument = 10 * 100_000 * Integer.BYTES;
-        assertThat(claimed.get()).isBetween(oneDocument, 3 * oneDocument);
+        OpenClauses open = new OpenClauses(claimed::addAndGet, Long.MAX_VALUE);
+        new StoppableSearcher(index(Collections.nCopies(300, "ha ho ".repeat(500))), open)
+                .search(withSynonym(Collections.nCopies(10, "ha"), "ho", 0), 300);
+        long forOpenTerms = open.bytesForAnotherThread(0);
+        long oneDocument = 10 * 1_000 * Integer.BYTES;
+        assertThat(claimed.get() - forOpenTerms).isBetween(oneDocument, 3 * oneDocument);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.ShardView;
 import io.sluice.query.RequestWork;
+import io.sluice.search.column.Thresholds;
 import io.sluice.search.count.Helpers;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.MemoryShares;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -37,9 +39,11 @@ class SearchMemoryTest {
     private static final int SHARDS = 8;
     private static final int BYTES_OF_A_SET = 16_000;
     private static final String PATTERN = "{'regexp':{'title':'o.*|x%d'}}";
+    private static final String PREFIX = "{'prefix':{'title':'o%03d'}}";
+    private static final long BYTES_OF_OPEN_PATTERNS = 200 * 16 * 5_700L;
     private static final String WORDS = "oak desk ".repeat(500);
 
-    private long claimedWhenAskedForHelp;
+    private Helpers helpers = Helpers.NONE;
     private SearchRig rig;
 
     @BeforeEach
@@ -108,8 +112,7 @@ class SearchMemoryTest {
             """)
     void soAreThoseThatStandForSeveralTerms(String filter, int terms, @TempDir Path root) throws IOException {
         // One segment, large enough for Lucene's own postings.
-        rig.close();
-        rig = new SearchRig(root, 1);
+        useOneShard(root);
         String document = "{'brand':['b','c','d','e','f','g','h','%s'],'title':'%s','body':'%s'}"
                 .formatted("a" + words("','a%x", 15), words("o%xk ", 16), words("common%d ", 20));
         loadCopies(9_000, document);
@@ -131,23 +134,112 @@ class SearchMemoryTest {
         assertThat(claimedByFilters(filter)).isLessThan(200 * 3_000L * 8);
     }
 
-    @Test
-    void aPatternTakesMoreInALargeSegment(@TempDir Path root) throws IOException {
-        rig.close();
-        rig = new SearchRig(root, 1);
-        String document = "{'title':'" + words("o%x ", 15) + "'}";
-        loadCopies(1, document);
-        assertThat(claimedByFilters(PATTERN)).isBetween(200 * 16 * 1_300L, 200 * 16 * 2_500L);
-        loadCopies(9_000, document);
-        assertThat(claimedByFilters(PATTERN)).isGreaterThan(200 * 16 * 5_700L);
+    @ParameterizedTest
+    @ValueSource(strings = {PREFIX, "{'prefix':{'brand':'o%03d'}}", "{'wildcard':{'title':'o%03d*k'}}"})
+    void soArePrefixesAndWildcards(String filter, @TempDir Path root) throws IOException {
+        useOneShard(root);
+        loadAmongOthers(2, withTermsForEachFilter(), 9_000);
+        assertThat(claimedByFilters(filter)).isGreaterThan(BYTES_OF_OPEN_PATTERNS);
     }
 
-    /** Each thread would open them all for itself. */
+    /** Of more than 16 terms, Lucene keeps 16 open if over 512 documents have them. */
     @Test
-    void filtersThatTakeMuchAreLeftToOneThread() throws IOException {
-        loadCopies(SHARDS * 9_000, "{'title':'" + words("o%x ", 16) + "'}");
-        long claimed = claimedByFilters(PATTERN);
-        assertThat(claimedWhenAskedForHelp).as("before they were open").isLessThan(claimed - 200 * 16 * 1_300L);
+    void soIsAPrefixOfMoreCommonTermsThanAreKeptOpen(@TempDir Path root) throws IOException {
+        useOneShard(root);
+        String filters = IntStream.rangeClosed(1, 200)
+                .mapToObj(n -> "{'prefix':{'title':'" + "o".repeat(n) + "'}}")
+                .collect(Collectors.joining(","));
+        String search = "{'size':0,'aggs':{'a':{'filters':{'filters':[" + filters + "]}}}}";
+        long withoutTerms = claimedBy(search);
+        loadAmongOthers(600, "{'title':'" + words("o".repeat(200) + "%d ", 20) + "'}", 8_400);
+        assertThat(claimedBy(search) - withoutTerms).isGreaterThan(200 * 16 * 3_000L);
+    }
+
+    @Test
+    void aPatternTakesMoreInALargeSegment(@TempDir Path root) throws IOException {
+        useOneShard(root);
+        String document = "{'title':'" + words("o%x ", 15) + "'}";
+        long withoutTerms = claimedByFilters(PATTERN);
+        loadCopies(1, document);
+        assertThat(claimedByFilters(PATTERN) - withoutTerms).isBetween(200 * 16 * 1_300L, 200 * 16 * 2_500L);
+        loadCopies(9_000, document);
+        assertThat(claimedByFilters(PATTERN)).isGreaterThan(BYTES_OF_OPEN_PATTERNS);
+    }
+
+    @Test
+    void soDoesAPrefix(@TempDir Path root) throws IOException {
+        useOneShard(root);
+        long withoutTerms = claimedByFilters(PREFIX);
+        loadAmongOthers(1, withTermsForEachFilter(), 1);
+        assertThat(claimedByFilters(PREFIX) - withoutTerms).isBetween(200 * 16 * 1_300L, 200 * 16 * 2_500L);
+        loadAmongOthers(2, withTermsForEachFilter(), 9_000);
+        assertThat(claimedByFilters(PREFIX)).isGreaterThan(BYTES_OF_OPEN_PATTERNS);
+    }
+
+    /** Each thread would open them all for itself. What a pattern takes is known only after the first chore. */
+    @Test
+    void filtersThatTakeMuchAreLeftToOneThread(@TempDir Path root) throws IOException {
+        useOneShard(root);
+        loadCopies(9_000, "{'title':'" + words("o%xk ", 16) + "'}");
+        assertThat(requestsForHelp("{'term':{'title':'x%d'}}")).isGreaterThan(1);
+        assertThat(requestsForHelp(PATTERN)).isOne();
+        assertThat(requestsForHelp("{'fuzzy':{'title':'oak'}}")).isZero();
+    }
+
+    @Test
+    void aHelperThatCameBeforeTheyWereOpenClaimsItsOwnAndLeaves(@TempDir Path root) throws IOException {
+        useOneShard(root);
+        loadCopies(9_000, "{'title':'" + words("o%xk ", 16) + "'}");
+        long alone = claimedWithEagerHelp(PATTERN, Helpers.NONE);
+        LongAdder chores = new LongAdder();
+        long helped = claimedWithEagerHelp(PATTERN, step -> {
+            Runnable help = () -> {
+                while (step.getAsBoolean()) chores.increment();
+            };
+            CompletableFuture.runAsync(help, Thread.ofPlatform()::start).join();
+            return true;
+        });
+        assertThat(chores.sum()).as("of all helpers together").isOne();
+        assertThat(alone).isBetween(BYTES_OF_OPEN_PATTERNS, 2 * BYTES_OF_OPEN_PATTERNS);
+        assertThat(helped).isGreaterThan(2 * BYTES_OF_OPEN_PATTERNS);
+    }
+
+    private long requestsForHelp(String filter) throws IOException {
+        LongAdder requests = new LongAdder();
+        claimedWithEagerHelp(filter, _ -> {
+            requests.increment();
+            return false;
+        });
+        return requests.sum();
+    }
+
+    /** The count asks for help before each chore, whatever the clock says. */
+    private long claimedWithEagerHelp(String filter, Helpers idle) throws IOException {
+        helpers = idle;
+        System.setProperty(Thresholds.EAGER, "true");
+        try {
+            return claimedByFilters(filter);
+        } finally {
+            System.clearProperty(Thresholds.EAGER);
+        }
+    }
+
+    private void useOneShard(Path root) throws IOException {
+        rig.close();
+        rig = new SearchRig(root, 1);
+    }
+
+    private static String withTermsForEachFilter() {
+        List<String> terms = IntStream.range(0, 200 * 16)
+                .mapToObj(n -> "o%03d%xk".formatted(n / 16, n % 16))
+                .toList();
+        return "{'title':'%s','brand':['%s']}".formatted(String.join(" ", terms), String.join("','", terms));
+    }
+
+    private void loadAmongOthers(int copies, String document, int others) throws IOException {
+        List<String> documents = new ArrayList<>(Collections.nCopies(others, "{'title':'z','brand':'z'}"));
+        documents.addAll(Collections.nCopies(copies, document));
+        rig.load(documents.toArray(String[]::new));
     }
 
     @ParameterizedTest
@@ -202,8 +294,7 @@ class SearchMemoryTest {
 
     @Test
     void manyWidePhrasesAreCountedWithoutAllBeingOpen(@TempDir Path root) throws IOException {
-        rig.close();
-        rig = new SearchRig(root, 1);
+        useOneShard(root);
         rig.load(IntStream.range(0, 1_500)
                 .mapToObj(n -> (n < 1_000 ? "{'title':'all w%03d'}" : "{'title':'w%03d all'}").formatted(n % 1_000))
                 .toArray(String[]::new));
@@ -279,10 +370,7 @@ class SearchMemoryTest {
 
             @Override
             public Helpers helpers() {
-                return _ -> {
-                    claimedWhenAskedForHelp = claimed.sum() + brief.get();
-                    return false;
-                };
+                return helpers;
             }
         };
         SearchBody body = new SearchBody(singleQuoted.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
