@@ -1,11 +1,12 @@
 package io.sluice.memory;
 
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The heap that all of a node's requests hold, from a request's first byte until its client has read the answer, calls
- * between nodes included. Nobody waits for it. Thread-safe.
+ * between nodes included. Nobody waits for it, except for work that was refused to let go. Thread-safe.
  *
  * <p>Large requests leave some of it to small ones. Those that are still arriving leave more to those under way, or new bodies
  * could take all the room that older ones need to finish.
@@ -20,6 +21,9 @@ public final class MemoryBudget {
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
     private final LongAdder refusals = new LongAdder();
+
+    /** A claim that {@link MemoryClaim#addOrGiveWay} refuses has it until it has let go. */
+    final Semaphore turnToGiveWay = new Semaphore(1);
 
     public MemoryBudget(long limitBytes) {
         this.limitBytes = limitBytes;

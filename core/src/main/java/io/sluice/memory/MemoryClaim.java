@@ -1,7 +1,9 @@
 package io.sluice.memory;
 
 import io.sluice.error.SluiceException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One piece of work's part of a {@link MemoryBudget}. Add to it before allocating. It takes nothing more once it is closed, so
@@ -14,6 +16,7 @@ public final class MemoryClaim implements AutoCloseable {
     private long spareBytes;
     private int holders = 1;
     private boolean closed;
+    private boolean givesWay;
 
     MemoryClaim(MemoryBudget budget, boolean arriving) {
         this.budget = budget;
@@ -39,6 +42,29 @@ public final class MemoryClaim implements AutoCloseable {
                 && budget.usedBytes() - bytes < budget.limitBytes() / 16
                 && bytes > budget.limitBytes() / 2;
         throw refusalOf(alone ? Long.MAX_VALUE : needed);
+    }
+
+    /**
+     * As {@link #add}, for work that may block, and ends if it is refused. Such work is refused one at a time, and the next first waits
+     * for what that frees. Otherwise searches that fill the budget together could each be refused before any had let go.
+     */
+    public synchronized void addOrGiveWay(long more, Duration longestWait) {
+        if (givesWay || holders == 0) {
+            add(more);
+        } else if (!tryAdd(more)) {
+            try {
+                givesWay = budget.turnToGiveWay.tryAcquire(longestWait.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+            add(more);
+            endGivingWay();
+        }
+    }
+
+    private void endGivingWay() {
+        if (givesWay) budget.turnToGiveWay.release();
+        givesWay = false;
     }
 
     /** The error for work that needs that much in all, and found no room. */
@@ -125,7 +151,10 @@ public final class MemoryClaim implements AutoCloseable {
     }
 
     private synchronized void letGo() {
-        if (holders == 1) release(bytes);
+        if (holders == 1) {
+            release(bytes);
+            endGivingWay();
+        }
         holders--;
     }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 final class MemoryBudgetTest {
@@ -36,6 +38,25 @@ final class MemoryBudgetTest {
         second.add(MB);
         first.close();
         assertThat(budget.usedBytes()).isEqualTo(6 * MB);
+    }
+
+    @Test
+    void ofSearchesThatFillTheBudgetTogetherOneGoesOn() {
+        Duration patience = Duration.ofMinutes(1);
+        MemoryClaim first = budget.open();
+        MemoryClaim second = budget.open();
+        first.addOrGiveWay(7 * MB, patience);
+        second.addOrGiveWay(7 * MB, patience);
+        assertThat(statusOf(() -> first.addOrGiveWay(MB, patience))).isEqualTo(429);
+        assertThat(statusOf(() -> budget.open().addOrGiveWay(MB, Duration.ZERO)))
+                .isEqualTo(429);
+        FutureTask<Boolean> growth = new FutureTask<>(() -> second.addOrGiveWay(MB, Duration.ofHours(1)), true);
+        Thread thread = Thread.ofPlatform().daemon().start(growth);
+        while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) Thread.onSpinWait();
+        first.close();
+        assertThat(growth).succeedsWithin(patience);
+        assertThat(budget.usedBytes()).isEqualTo(8 * MB);
+        assertThat(budget.turnToGiveWay.availablePermits()).isOne();
     }
 
     @Test

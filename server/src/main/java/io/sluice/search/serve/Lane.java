@@ -31,6 +31,9 @@ public final class Lane implements AutoCloseable {
     private static final int CAPACITY = 4_096;
     private static final long LONG_JOB_NANOS = 25_000_000;
 
+    /** It usually ends within milliseconds, but its helpers may have chores to finish. */
+    private static final Duration WAIT_FOR_A_REFUSED_JOB = Duration.ofMillis(500);
+
     /** Lucene walks nested queries and automata by recursion. */
     private static final long STACK_BYTES = 4 << 20;
 
@@ -233,7 +236,7 @@ public final class Lane implements AutoCloseable {
 
         @Override
         public void hold(long bytes) {
-            memory.add(bytes);
+            memory.addOrGiveWay(bytes, WAIT_FOR_A_REFUSED_JOB);
         }
 
         @Override
@@ -244,7 +247,7 @@ public final class Lane implements AutoCloseable {
         @Override
         public void holdBriefly(long bytes) {
             long before = briefBytes.getAndAccumulate(bytes, Math::max);
-            if (bytes > before) memory.add(bytes - before);
+            if (bytes > before) hold(bytes - before);
         }
 
         @Override
