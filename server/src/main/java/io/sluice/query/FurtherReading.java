@@ -6,6 +6,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FurtherReading extends Query {
     private static final int BYTES_FOR_A_SPAN_TERM = 3 << 10;
+
+    /** The term and its state, here and in the usual reading, which has the same endings. */
+    private static final int BYTES_FOR_AN_ENDING = 1 << 10;
+
+    /** The default of {@code max_expansions}, for which the limit on clauses leaves room. */
+    private static final int FREE_ENDINGS = 50;
 
     private final Query query;
     private final boolean rewritten;
@@ -39,16 +46,18 @@ public final class FurtherReading extends Query {
     public Query rewrite(IndexSearcher searcher) throws IOException {
         if (rewritten) return this;
         Query plain = searcher.rewrite(query);
-        claimSpanTerms(plain);
+        claimEndings(plain);
         return plain instanceof MatchNoDocsQuery ? plain : new FurtherReading(plain, true);
     }
 
     /** An unfinished word has only now become its endings, whose weights are made before any clause is opened. */
-    private static void claimSpanTerms(Query plain) {
+    private static void claimEndings(Query plain) {
         plain.visit(new QueryVisitor() {
             @Override
             public void consumeTerms(Query leaf, Term... terms) {
                 if (leaf instanceof SpanTermQuery) RequestWork.claim(BYTES_FOR_A_SPAN_TERM);
+                else if (terms.length > FREE_ENDINGS && leaf instanceof MultiPhraseQuery)
+                    RequestWork.claim((long) terms.length * BYTES_FOR_AN_ENDING);
             }
         });
     }

@@ -65,6 +65,23 @@ class FurtherReadingTest {
     }
 
     @Test
+    void soAreThoseOfAPlainPhrase() throws IOException {
+        var index = new MemoryIndex(
+                schema("parts flatten_graph", "lowercase"),
+                IntStream.range(0, 900)
+                        .mapToObj(n -> json("{'title': 'ab-7 s%d'}".formatted(n)))
+                        .toList());
+        var claimed = new LongAdder();
+
+        RequestWork.reportingTo(
+                claimed::add,
+                () -> index.count(
+                        json("{'match_phrase_prefix': {'title': {'query': 'ab-7 s', 'max_expansions': 1000}}}")));
+
+        assertThat(claimed.sum()).isGreaterThan(800 * 400);
+    }
+
+    @Test
     void oneWordIsNotEnoughForAMinimumOfTwo() throws IOException {
         var index = new MemoryIndex(schema("parts flatten_graph", "parts"), List.of(json("{'title': 'wi-fi hub'}")));
         String query = "{'match': {'title': {'query': '%s', 'minimum_should_match': 2}}}";

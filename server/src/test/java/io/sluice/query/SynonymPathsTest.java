@@ -59,6 +59,28 @@ class SynonymPathsTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            sofa, couch    ; sofa, settee         ; red sofa     ; red couch            ; red settee
+            tv, television ; tv stand, media unit ; oak tv stand ; oak television stand ; oak media unit
+            """)
+    void twoListsMayShareAWord(String first, String second, String text, String byFirst, String bySecond)
+            throws IOException {
+        Schema schema =
+                Schema.of(json("""
+                {'corrected': true, 'analysis': {
+                 'filter': {'a': {'type': 'synonym_graph', 'synonyms': ['%s']}, 'b': {'type': 'synonym_graph', 'synonyms': ['%s']}},
+                 'analyzer': {'default': {'tokenizer': 'standard'}, 'default_search': {'tokenizer': 'standard', 'filter': ['a', 'b']}}}}""".formatted(first, second)), json("{'properties': {'title': {'type': 'text'}}}"));
+        var index = new MemoryIndex(
+                schema,
+                Stream.of(text, byFirst, bySecond, "red oak stand", "sofa couch settee tv")
+                        .map(title -> json("{'title': '" + title + "'}"))
+                        .toList());
+        for (String query : List.of(
+                "{'match_phrase': {'title': '%s'}}", "{'match': {'title': {'query': '%s', 'operator': 'and'}}}"))
+            assertThat(index.search(json(query.formatted(text)))).containsOnlyKeys("d0", "d1", "d2");
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "'new york, new york city', visit new york city today",
         "'sofa, leather sofa bed', sofa bed",

@@ -76,7 +76,7 @@ final class SynonymPaths {
             paths.add(match, words.equals(row.subList(i, i + words.size())));
             // Lucene's filter loses the gap before the text's first word too, but that one means nothing.
             boolean losesGap = words.size() < match.tokens().size() || (i > 0 && paths.followsGap(token));
-            if (branches || losesGap) WholeGraph.onMended();
+            if (branches || losesGap || words.stream().anyMatch(paths::hasOtherForms)) WholeGraph.onMended();
         }
         return paths.renumbered();
     }
@@ -137,6 +137,11 @@ final class SynonymPaths {
                     .computeIfAbsent(tokens.getFirst().from(), _ -> new LinkedHashSet<>())
                     .add(new SidePath(tokens.getLast().to(), words));
         }
+    }
+
+    /** Lucene's filter would lay them one after another. */
+    private boolean hasOtherForms(Token token) {
+        return withWords(leaving.getOrDefault(token.from(), List.of())).size() > 1;
     }
 
     private boolean followsGap(Token first) {
