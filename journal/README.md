@@ -107,6 +107,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 Each file says who found the bug, how it showed, its cause, its fix and its test. The finders were models.
 
 - [A node that knew it was absent acknowledged changes](bugs/absent-node-acknowledges.md)
+- [A process that got its name back did not wait for a twin that was absent](bugs/absent-twin-misses-refresh.md)
 - [A node that had not joined acknowledged changes that it told to nobody](bugs/acknowledged-before-joining.md)
 - [An acknowledged move was never made](bugs/acknowledged-move-was-dropped.md)
 - [Aggregations were built anew for each shard, uncounted, and ended a node](bugs/aggregations-bound-uncounted.md)
@@ -227,6 +228,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A change did not wait out a node that became absent during it](bugs/late-absence-skips-lease.md)
 - [A slot that was never lost got the marker of a lost one](bugs/late-marker-of-a-stored-slot.md)
 - [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
+- [Of two abandoned orders a few milliseconds apart, the later is dropped (open)](bugs/later-order-dropped.md)
 - [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
 - [One-word searches of all fields in a wide index ended a node](bugs/lent-dictionaries-end-node.md)
 - [`load` doubled, overwrote or revived an item after it had skipped a line for its id](bugs/load-after-a-skipped-line.md)
@@ -246,6 +248,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One long phrase on a wide index ended a node](bugs/long-phrase-ends-nodes.md)
 - [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
 - [Raising `refresh_interval` made a healthy shard refuse writes](bugs/longer-refresh-refused-writes.md)
+- [After a lost campaign, orders get a 503 until the coordinator returns (open)](bugs/lost-campaign-stalls-orders.md)
 - [A bucket that had lost its catalog was taken for an empty one](bugs/lost-catalog-starts-anew.md)
 - [A node went on claiming a shard that another had long taken](bugs/lost-claim-never-ends.md)
 - [A store that lost a log's last slots lost their writes in silence](bugs/lost-last-slot.md)
@@ -255,6 +258,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A `mapping` character filter with long rules was not metered](bugs/mapping-rules-unmetered.md)
 - [`PUT _mapping` took changes that spoil stored values](bugs/mapping-update-spoils-values.md)
 - [Rot in a file of delete markers was copied under a fresh checksum](bugs/marker-rot-kept.md)
+- [Hundreds of bad items, each mended by the next, fail their bulk (open)](bugs/mended-bad-items-stall-bulk.md)
 - [A large merge was published that no replica had checked](bugs/merge-unchecked-after-outage.md)
 - [A multi-get of 70 KB ended a node](bugs/mget-copies-url-lists.md)
 - [On MinIO, a primary that falls silent inside a conditional PUT stalls its failover](bugs/minio-lock-stalls-failover.md)
@@ -282,6 +286,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One node without the coordinator kept the restarted majority from starting](bugs/one-node-blocks-restart.md)
 - [One throttled replica all but stopped its writer](bugs/one-replica-stalls-writer.md)
 - [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
+- [An order is dropped if its client disconnects while the controller changes (open)](bugs/order-dropped-in-election.md)
+- [A drain whose client disconnected was dropped](bugs/order-dropped-on-disconnect.md)
 - [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)
 - [Moves and drains were forgotten in a restart of the whole cluster](bugs/orders-forgotten-in-a-restart.md)
 - [A search that can never fit is told to try again](bugs/oversized-search-told-to-retry.md)
@@ -342,6 +348,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A scroll skipped a page when a request was sent again](bugs/scroll-skips-page.md)
 - [One search ended each node that had a copy](bugs/search-ends-every-copy.md)
 - [A search with `timeout=1s` waited up to 60 s](bugs/search-outlasts-timeout.md)
+- [Searches that each fit alone could all be refused](bugs/searches-all-refused.md)
 - [A second cluster started beside one that had no controller](bugs/second-cluster-unnoticed.md)
 - [A merge waited for ever after its replica moved](bugs/shared-dictionary-stops-merge.md)
 - [One filter for many aliases held up the catalog](bugs/shared-filter-stalls-catalog.md)
@@ -389,6 +396,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A replaced process answered without a refreshed write](bugs/twin-missed-a-refresh.md)
 - [A second cluster started on a bucket in use](bugs/two-clusters-one-bucket.md)
 - [One partition gave two controllers, and each side used old aliases](bugs/two-controllers.md)
+- [A text missed itself if two lists of synonyms shared one of its words](bugs/two-synonym-lists-share-a-word.md)
 - [Health said nothing of a definition that did not compile](bugs/uncompilable-definition-unreported.md)
 - [Analysis that yields little stopped a shard for minutes](bugs/uncounted-analysis-stalls-writes.md)
 - [Unfinished TLS handshakes had no limit](bugs/unfinished-handshakes.md)
@@ -413,6 +421,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [The watch over files took a failed open for damage](bugs/watch-takes-failed-open-for-damage.md)
 - [Dates with week fields were misread when two threads parsed at once](bugs/week-dates-race.md)
 - [Many wide filters on a large segment ended a node](bugs/wide-clauses-end-node.md)
+- [Wide unfinished phrases, each also searched as indexed, ended a node](bugs/wide-own-phrases-end-node.md)
 - [Searches at once over different wide indices ended a node](bugs/wide-searches-end-node.md)
 - [Small segments of a wide index filled the heap](bugs/wide-segments-end-node.md)
 - [A log's witnesses could all be lost with its writer's zone](bugs/witnesses-in-one-zone.md)

@@ -291,6 +291,12 @@ final class Controller implements Prober.Listener {
         forgetStrangers();
     }
 
+    private static boolean isAnotherProcess(Report report, Layout.@Nullable Member listed) {
+        return listed != null
+                && (report.layout().equals(Stamp.NONE)
+                        || !report.registration().transportAddress().equals(listed.transportAddress()));
+    }
+
     /** Returns whether the node has joined, returned or restarted, which the layout must say before the node sees it. */
     private boolean feed(Planner target, Report report) {
         Registration node = report.registration();
@@ -298,9 +304,8 @@ final class Controller implements Prober.Listener {
         Long before = incarnations.put(node.name(), node.incarnation());
         boolean arrived = before == null || before != node.incarnation();
         // The process that had the name may have answered only an earlier controller.
-        if (arrived
-                && report.layout().equals(Stamp.NONE)
-                && target.layout().nodes().containsKey(node.name())) prober.noteDisplacement(node.name());
+        if (arrived && isAnotherProcess(report, target.layout().nodes().get(node.name())))
+            prober.noteDisplacement(node.name());
         if (arrived && before != null) target.onGone(node.name(), now);
         if (arrived && !report.leaving()) target.onAlive(node, now);
         if (report.leaving()) target.onLeaving(node.name());

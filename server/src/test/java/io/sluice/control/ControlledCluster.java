@@ -140,6 +140,16 @@ final class ControlledCluster implements AutoCloseable {
         nodes.put(node, new Node(node)).agent.close();
     }
 
+    /** A process at another address takes its name, until the result is run. */
+    Runnable replace(String node) {
+        Node first = nodes.put(node, new Node(node, 2));
+        register(names);
+        return () -> {
+            nodes.put(node, first).agent.close();
+            register(names);
+        };
+    }
+
     /** As if a candidate with that epoch had reached every node, and then died. */
     void announce(long epoch) {
         byte[] probe = new Probe(epoch, false, false, false, false, 0, 0, List.of()).toBytes();
@@ -211,7 +221,11 @@ final class ControlledCluster implements AutoCloseable {
         volatile boolean vouchedFor;
 
         Node(String name) {
-            self = new Registration(name, "zone", "http://" + name, name + ":1", 1 + nowMillis * 1_000);
+            this(name, 1);
+        }
+
+        Node(String name, int port) {
+            self = new Registration(name, "zone", "http://" + name, name + ":" + port, 1 + nowMillis * 1_000);
             agent = new Agent(self, this, new AddressBook(), () -> StatusDelta.NOTHING, _ -> {});
             agent.serve(this);
             agent.start();

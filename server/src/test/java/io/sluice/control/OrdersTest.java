@@ -34,6 +34,21 @@ class OrdersTest {
         cluster.close();
     }
 
+    /** A known issue: the order should be acknowledged without the coordinator. */
+    @Test
+    void afterALostCampaignNoOrderIsAcknowledgedUntilTheCoordinatorReturns() throws Exception {
+        cluster.stopCoordinator();
+        cluster.announce(cluster.layoutOf(OLD).epoch() + 1);
+        CompletableFuture<Void> order = drain(true);
+        cluster.runUntil(order::isDone);
+        assertThat(order).isCompletedExceptionally();
+        assertThat(cluster.inOffice()).containsExactly(OLD);
+
+        cluster.elect(OLD);
+        cluster.runFor(10_000);
+        cluster.await(drain(true));
+    }
+
     /** The successor hears most nodes every 200 ms, gives up on the slow one after 700, and its layout spreads in 10 more. */
     static IntStream momentsOfAHandOver() {
         return IntStream.of(0, 5, 15, 300, 590, 650, 690, 698, 700, 705, 720);

@@ -91,4 +91,19 @@ final class ReadmissionTest {
         cluster.runUntil(() -> cluster.layoutOf(DROPPED).epoch() > 0);
         assertThat(cluster.displacers).containsExactly(DROPPED);
     }
+
+    @Test
+    void alsoIfThatProcessHadTheNameFirst() {
+        Runnable giveBack = cluster.replace(DROPPED);
+        cluster.runFor(3_000);
+        assertThat(cluster.layoutOf(CONTROLLER).nodes().get(DROPPED).transportAddress())
+                .endsWith(":2");
+        cluster.displacers.clear();
+
+        cluster.kill(OTHER);
+        giveBack.run();
+        cluster.elect(CONTROLLER);
+        cluster.runUntil(() -> cluster.layoutOf(DROPPED).controller().equals(CONTROLLER));
+        assertThat(cluster.displacers).containsExactly(DROPPED);
+    }
 }
