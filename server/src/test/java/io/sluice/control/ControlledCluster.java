@@ -152,8 +152,12 @@ final class ControlledCluster implements AutoCloseable {
 
     /** As if a candidate with that epoch had reached every node, and then died. */
     void announce(long epoch) {
+        announce(epoch, names);
+    }
+
+    void announce(long epoch, List<String> reached) {
         byte[] probe = new Probe(epoch, false, false, false, false, 0, 0, List.of()).toBytes();
-        for (Node node : nodes.values()) node.answer("departed", Actions.PROBE, probe, new CompletableFuture<>());
+        for (String node : reached) nodes.get(node).answer("departed", Actions.PROBE, probe, new CompletableFuture<>());
     }
 
     /** Those whose last probe came from an unrivalled controller. */

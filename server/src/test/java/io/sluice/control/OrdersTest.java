@@ -9,6 +9,7 @@ import io.sluice.cluster.Layout;
 import io.sluice.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -38,10 +39,11 @@ class OrdersTest {
     @Test
     void afterALostCampaignNoOrderIsAcknowledgedUntilTheCoordinatorReturns() throws Exception {
         cluster.stopCoordinator();
-        cluster.announce(cluster.layoutOf(OLD).epoch() + 1);
+        cluster.announce(cluster.layoutOf(OLD).epoch() + 1, List.of(SLOW));
         CompletableFuture<Void> order = drain(true);
-        cluster.runUntil(order::isDone);
-        assertThat(order).isCompletedExceptionally();
+        cluster.runFor(30_000);
+        assertThat(cluster.layoutOf(CLIENT).nodes().get(TARGET).draining()).isTrue();
+        assertThat(order.state()).isNotEqualTo(Future.State.SUCCESS);
         assertThat(cluster.inOffice()).containsExactly(OLD);
 
         cluster.elect(OLD);
