@@ -6,10 +6,10 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.Registration;
-import io.sluice.runtime.Scheduler;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
@@ -60,7 +60,7 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
     public void start(Host host) {
         agent.serve(host);
         agent.start();
-        AdminClient.serve(transport, agent, Scheduler.system()::millis, office::order);
+        AdminClient.serve(transport, agent, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), office::order);
         office.start();
     }
 
