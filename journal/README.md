@@ -228,6 +228,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A change did not wait out a node that became absent during it](bugs/late-absence-skips-lease.md)
 - [A slot that was never lost got the marker of a lost one](bugs/late-marker-of-a-stored-slot.md)
 - [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
+- [A later item of a bulk lets an earlier bad one in (open)](bugs/later-item-admits-bad-one.md)
 - [Of two abandoned orders a few milliseconds apart, the later is dropped (open)](bugs/later-order-dropped.md)
 - [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
 - [One-word searches of all fields in a wide index ended a node](bugs/lent-dictionaries-end-node.md)
@@ -254,7 +255,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A store that lost a log's last slots lost their writes in silence](bugs/lost-last-slot.md)
 - [Under a cap far below the need, replicas refuse searches (partly open)](bugs/low-cap-refuses.md)
 - [One call with 30,000 alias actions held up every new field](bugs/many-aliases.md)
-- [Creating 1,000 shards got a healthy writer deposed](bugs/many-shards-deposed-a-writer.md)
+- [Creating 1,000 shards got a healthy writer deposed (partly open)](bugs/many-shards-deposed-a-writer.md)
 - [A `mapping` character filter with long rules was not metered](bugs/mapping-rules-unmetered.md)
 - [`PUT _mapping` took changes that spoil stored values](bugs/mapping-update-spoils-values.md)
 - [Rot in a file of delete markers was copied under a fresh checksum](bugs/marker-rot-kept.md)
