@@ -227,6 +227,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A damaged file of 32 MiB or more was served after a restart](bugs/large-file-served-unchecked.md)
 - [A change did not wait out a node that became absent during it](bugs/late-absence-skips-lease.md)
 - [A slot that was never lost got the marker of a lost one](bugs/late-marker-of-a-stored-slot.md)
+- [A late reply replaced the reason why a write was given up](bugs/late-reply-hides-reason.md)
 - [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
 - [A later item of a bulk lets an earlier bad one in (open)](bugs/later-item-admits-bad-one.md)
 - [Of two abandoned orders a few milliseconds apart, the later is dropped (open)](bugs/later-order-dropped.md)

@@ -117,6 +117,7 @@ final class Delivery {
      */
     @Nullable
     Attempt next(Supplier<@Nullable String> primary, boolean due) {
+        SluiceException failure;
         synchronized (this) {
             if (finished) return null;
             String node = primary.get();
@@ -138,8 +139,9 @@ final class Delivery {
                 latest = new Attempt(this, latest == null ? 0 : latest.number() + 1, node, envelope());
                 return latest;
             }
+            failure = finishUnanswered();
         }
-        giveUp();
+        reply.completeExceptionally(failure);
         return null;
     }
 
@@ -218,20 +220,24 @@ final class Delivery {
     }
 
     void giveUp() {
-        String reason;
+        SluiceException failure;
         synchronized (this) {
             if (finished) return;
-            finished = true;
-            reason = "[" + index + "][" + shard.number() + "] gave no answer in "
-                    + -patience.remainingMillis(Duration.ZERO) + " ms";
-            if (request instanceof ShardRequest.Writes) {
-                reason += inDoubt || awaitingReply
-                        ? ", and the write may have been saved"
-                        : ", and the write was not saved";
-            }
-            reason += ". The last problem: " + lastProblem;
+            failure = finishUnanswered();
         }
-        reply.completeExceptionally(unavailable(reason));
+        reply.completeExceptionally(failure);
+    }
+
+    /** The caller has held the lock since it decided this, or a late reply could replace its reason. */
+    private SluiceException finishUnanswered() {
+        finished = true;
+        String reason = "[" + index + "][" + shard.number() + "] gave no answer in "
+                + -patience.remainingMillis(Duration.ZERO) + " ms";
+        if (request instanceof ShardRequest.Writes) {
+            reason +=
+                    inDoubt || awaitingReply ? ", and the write may have been saved" : ", and the write was not saved";
+        }
+        return unavailable(reason + ". The last problem: " + lastProblem);
     }
 
     static CompletableFuture<Void> all(List<Delivery> deliveries) {
