@@ -256,7 +256,10 @@ class FanOutTest {
     @Test
     void aTimeoutCancelsTheCalls() {
         gate(QUERY, CompletableFuture::new, "p");
-        assertFails(client.request("search", "preference=_primary&timeout=30ms", ""), 503, "Time exceeded");
+        // A search that runs out of time before its first call has none to cancel.
+        for (int millis = 30; millis < 30_000 && !rig.node("p").received.contains(QUERY); millis *= 4)
+            assertFails(
+                    client.request("search", "preference=_primary&timeout=" + millis + "ms", ""), 503, "Time exceeded");
         assertThat(rig.node("p").sawCancellation).succeedsWithin(Duration.ofSeconds(30));
         assertThat(client.search("preference=_primary&allow_partial_search_results=true", "{'timeout':'30ms'}")
                         .path("timed_out")

@@ -418,6 +418,20 @@ class WriteRouterTest {
         send(index("old", "{}")).join();
         publish();
         Thread.sleep(200);
+        CompletableFuture<Void> healed = holdUpQueries(onTheWire);
+        var reply = findAll(Age.NONE);
+        // Within a few milliseconds, a primary cannot tell which came first, and the query is refused.
+        Thread.sleep(20);
+        send(index("new", "{}")).join();
+        publish();
+        Thread.sleep(20);
+        healed.complete(null);
+
+        assertThat(chosen(reply)).containsExactly(0L);
+    }
+
+    /** None reaches the first node until the result is completed. */
+    private CompletableFuture<Void> holdUpQueries(boolean onTheWire) {
         Transport.Handler primaries = Objects.requireNonNull(handlers.get("a"));
         CompletableFuture<Void> healed = new CompletableFuture<>();
         handlers.put("a", (from, request) -> {
@@ -428,13 +442,7 @@ class WriteRouterTest {
                     ? healed.thenCompose(_ -> primaries.handle(from, request))
                     : CompletableFuture.failedFuture(new UnreachableException("refused", false));
         });
-        var reply = findAll(Age.NONE);
-        send(index("new", "{}")).join();
-        publish();
-        Thread.sleep(20);
-        healed.complete(null);
-
-        assertThat(chosen(reply)).containsExactly(0L);
+        return healed;
     }
 
     @Test
@@ -665,15 +673,15 @@ class WriteRouterTest {
 
     @Test
     void aPrimaryThatIsYoungerThanAQueryChoosesNothingThatItHasInherited() throws Exception {
-        long begun = Clock.SYSTEM.millis();
+        var _ = holdUpQueries(false);
+        var reply = findAll(Age.NONE);
         send(index("x", "{}")).join();
         primary.close();
         promote("b");
         assign("b");
         publish();
 
-        long age = Clock.SYSTEM.millis() - begun;
-        assertThat(findAll(new Age(age, age)))
+        assertThat(reply)
                 .failsWithin(Duration.ofSeconds(20))
                 .withThrowableThat()
                 .havingCause()
