@@ -59,6 +59,9 @@ function cluster(name, shards) {
 
 const figure = (page, title) => page.locator(".tiles section", { hasText: title }).locator("strong");
 
+/** Each poll replaces the elements and their figures, and one may come between any two calls to the browser. */
+const inOneDrawing = (page, read) => page.locator("body").evaluate(read);
+
 test("a real cluster's refusing replica comes first, with its reason", async () => {
   const { page, problems } = await open();
   assert.equal(await page.locator("#health").textContent(), "yellow");
@@ -66,10 +69,11 @@ test("a real cluster's refusing replica comes first, with its reason", async () 
     await page.locator("#causes").innerText(),
     `The blob store cannot be reached: 1 copy refuses searches, on ${env.SLUICE_CUT_OFF}.`,
   );
-  assert.equal(
-    await figure(page, "Worst lag").innerText(),
-    await page.locator("#worst tr").nth(1).locator("td").nth(3).innerText(),
-  );
+  const [inTile, inTable] = await inOneDrawing(page, (body) => {
+    const tile = [...body.querySelectorAll(".tiles section")].find((each) => each.textContent.includes("Worst lag"));
+    return [tile.querySelector("strong").innerText, body.querySelectorAll("#worst tr")[1].cells[3].innerText];
+  });
+  assert.equal(inTile, inTable);
   assert.equal(await page.locator(".shards .refusing").count(), 1);
   assert.match(await page.locator("#worst tr").nth(1).innerText(), new RegExp(`${env.SLUICE_CUT_OFF}\\s+refusing`));
   assert.match(await page.locator("#shard").innerText(), /refuses searches/);
@@ -82,10 +86,12 @@ test("a real cluster's refusing replica comes first, with its reason", async () 
 test("1,600 copies fit on one screen, and a click shows a shard", async () => {
   const { page, problems } = await open(() => cluster("catalog", 400));
   assert.equal(await page.locator(".shards .fresh").count(), 1600);
-  const last = page.locator(".shards button").last();
-  const box = await last.boundingBox();
-  assert.ok(box.y + box.height <= 900, `the last shard ends at ${box.y + box.height}`);
-  await last.click();
+  const bottom = await inOneDrawing(
+    page,
+    (body) => [...body.querySelectorAll(".shards button")].at(-1).getBoundingClientRect().bottom,
+  );
+  assert.ok(bottom > 0 && bottom <= 900, `the last shard ends at ${bottom}`);
+  await page.locator(".shards button").last().click();
   assert.match(await page.locator("#shard h2").innerText(), /catalog\[399]/);
   assert.deepEqual(problems, []);
 });
