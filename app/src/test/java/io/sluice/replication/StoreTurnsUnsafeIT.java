@@ -15,8 +15,14 @@ final class StoreTurnsUnsafeIT {
     @Test
     void theCatalogIsNotChanged() {
         cluster.awaitGreen();
-        cluster.storeFaults("{\"quirks\": [\"ignoredConditions\"]}");
-        assertThat(cluster.call("PUT", "/items?cluster_manager_timeout=3s", "").status())
+        // The write waits half a second for the node's test (ConditionWatchTest), and a busy machine may need longer.
+        // With no test it would still win in time.
+        cluster.storeFaults("""
+                {"rules": [
+                  {"quirks": ["ignoredConditions"]},
+                  {"keyPattern": "^catalog$", "methods": ["PUT"], "latencyMs": 7000}]}
+                """);
+        assertThat(cluster.call("PUT", "/items?cluster_manager_timeout=10s", "").status())
                 .isEqualTo(503);
         eventually(() -> assertThat(cluster.get("/_cluster/health").body()).contains("not atomic"));
     }

@@ -2,6 +2,7 @@ package io.sluice.probe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
@@ -10,9 +11,11 @@ import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimNetwork;
 import io.sluice.sim.SimStore;
 import io.sluice.sim.World;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Two sites are two buckets to a key that has not been replicated yet. */
@@ -45,13 +48,44 @@ final class ConditionWatchTest {
         assertThat(controller.health().unsafe()).isNull();
     }
 
+    @Test
+    void aStoreThatIgnoresConditionsIsFoundOutBeforeTheCallerOfTheTestGoesOn() {
+        SimFibers fibers = new SimFibers(world);
+        Bucket bucket = start("a", fibers, ignoringConditions(storeOf(site, fibers)), "cluster");
+        world.runFor(1_000);
+        assertThat(bucket.health().unsafe()).isNull();
+
+        CompletableFuture<String> known = fibers.supply(() -> {
+            bucket.testConditions();
+            return String.valueOf(bucket.health().unsafe());
+        });
+        assertThat(world.runUntil(known::isDone, 1_000)).isTrue();
+        assertThat(known.join()).contains("not atomic");
+    }
+
+    private static BlobStore ignoringConditions(BlobStore store) {
+        return (BlobStore) Proxy.newProxyInstance(
+                BlobStore.class.getClassLoader(), new Class<?>[] {BlobStore.class}, (_, method, arguments) -> {
+                    if (!method.getName().equals("put")) return method.invoke(store, arguments);
+                    // A racer's body waits for the others, which one thread cannot read.
+                    return store.put((String) arguments[0], BlobStore.Body.of(new byte[1]), BlobStore.Condition.NONE);
+                });
+    }
+
+    private BlobStore storeOf(SimBucket objects, SimFibers fibers) {
+        return new SimStore(world, objects, fibers, new SimStore.Faults());
+    }
+
     private Bucket start(String name, SimBucket objects) {
         return start(name, objects, "cluster");
     }
 
     private Bucket start(String name, SimBucket objects, String clusterUuid) {
         SimFibers fibers = new SimFibers(world);
-        SimStore store = new SimStore(world, objects, fibers, new SimStore.Faults());
+        return start(name, fibers, storeOf(objects, fibers), clusterUuid);
+    }
+
+    private Bucket start(String name, SimFibers fibers, BlobStore store, String clusterUuid) {
         Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
         SortedMap<String, Layout.Member> members = new TreeMap<>();
         for (String node : List.of("a", "b", "c")) members.put(node, new Layout.Member(node, "", "", "", true, false));
