@@ -8,6 +8,6 @@
 
 **Fix.** The change goes on as far as that later write, since nothing before it depends on it. A whole document with no condition is the same write whatever it finds, so it does not end the change at all.
 
-**What remains.** An update or a conditional write that follows a refused write, and may add fields, still ends the change. If hundreds alternate with their bad items, the bulk uses up its 30 s: `known-issues/run updated-bad-items-stall-bulk`. 0.2.0 answers that case at once, but fails the good updates with 400. A cure must decide those writes again before anything is stored. That reads documents in the shard's turn, which the catalog's change is outside of. It was not tried.
+**What remained.** An update or a conditional write that followed a refused write, and might add fields, still ended the change. [A later fix](mended-bad-items-stall-bulk.md) cures that.
 
 **Test.** `PrimaryShardTest.refusedWritesWhoseIdsComeAgainWithNewFieldsShareChangesOfTheCatalog`. `aWriteThatFollowsARefusedOneGivesTypesInItsTurn` checks that the first type still wins.

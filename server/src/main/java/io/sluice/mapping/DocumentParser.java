@@ -71,15 +71,17 @@ public final class DocumentParser {
         DocumentParser pass = read(schema, id, source, false);
         if (pass.additions.isEmpty()) return new ParsedDocument.Fields(pass.fields);
         ObjectNode addition = Json.object();
+        Schema extended = schema;
         // A document that its own additions would not accept must leave the mapping alone. What a template maps may
         // lead to more fields.
         for (int round = 0; !pass.additions.isEmpty(); round++) {
             if (round > schema.rules().maxDepth())
                 throw SluiceException.mapping("the dynamic templates keep adding fields to this document");
             addition.withObjectProperty("properties").setAll(pass.additions);
-            pass = read(schema.mergeDynamic(addition), id, source, false);
+            extended = schema.mergeDynamic(addition);
+            pass = read(extended, id, source, false);
         }
-        return new ParsedDocument.NeedsMapping(addition);
+        return new ParsedDocument.NeedsMapping(addition, extended);
     }
 
     /** For a source that an older schema accepted, as in a log: it leaves out whatever this schema would refuse. */

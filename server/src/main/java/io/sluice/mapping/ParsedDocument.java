@@ -9,6 +9,6 @@ public sealed interface ParsedDocument {
     /** The caller may add its own fields to the list. */
     record Fields(List<IndexableField> fields) implements ParsedDocument {}
 
-    /** The source has new fields. Store {@link Schema#mergeDynamic} of the addition, then parse it again. */
-    record NeedsMapping(ObjectNode addition) implements ParsedDocument {}
+    /** The source has new fields. Store {@code extended}, which is the schema with that addition, then parse it again. */
+    record NeedsMapping(ObjectNode addition, Schema extended) implements ParsedDocument {}
 }

@@ -28,6 +28,9 @@ public final class FakeCatalog implements CatalogService {
     /** What the other nodes make of each change. */
     public volatile Supplier<Change> telling = () -> new Change(true);
 
+    /** What another node stores just ahead of each change. */
+    public volatile UnaryOperator<Catalog> rival = UnaryOperator.identity();
+
     public FakeCatalog(int shards, String mappings) {
         IndexMetadata index =
                 new IndexMetadata("items", "u1", 0, shards, 0, 1000, Json.object(), parse(mappings), 1, Json.object());
@@ -83,15 +86,21 @@ public final class FakeCatalog implements CatalogService {
 
     @Override
     public synchronized CompletableFuture<Change> update(UnaryOperator<Catalog> change) {
-        current.indices()
-                .values()
-                .forEach(index -> earlier.put(index.definition().id(), index.definition()));
+        keepDefinitions();
+        current = rival.apply(current);
+        keepDefinitions();
         try {
             current = change.apply(current);
         } catch (SluiceException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
         return CompletableFuture.completedFuture(telling.get());
+    }
+
+    private void keepDefinitions() {
+        current.indices()
+                .values()
+                .forEach(index -> earlier.put(index.definition().id(), index.definition()));
     }
 
     @Override

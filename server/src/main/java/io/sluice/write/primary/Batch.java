@@ -74,10 +74,9 @@ final class Batch {
      * Decides the first operation on each id. A later one depends on whether Lucene takes the earlier, so it is only
      * searched for new fields.
      *
-     * @return what to add to the mapping before the batch can be applied, by the position that needs it
+     * @return the writes to take through the catalog before the batch can be applied, by position; none if no field is new
      */
-    Map<Integer, Decision.NeedsMapping> prepare(long term) throws IOException {
-        Map<Integer, Decision.NeedsMapping> additions = new LinkedHashMap<>();
+    Map<Integer, Mappings.Need> prepare(long term) throws IOException {
         Set<String> ids = new HashSet<>();
         int[] firsts = IntStream.range(0, prepared.length)
                 .filter(i -> !failed.containsKey(i) && ids.add(operations.get(i).id()))
@@ -89,16 +88,27 @@ final class Batch {
                         firsts.length,
                         Math.min(threads, firsts.length / IndexedAhead.DOCUMENTS_FOR_A_THREAD),
                         piece -> prepared[firsts[piece]] = decide(operations.get(firsts[piece])));
+        Map<Integer, Mappings.Need> needs = new LinkedHashMap<>();
         for (int i = 0; i < prepared.length && !endsBatch(prepared[i]); i++) {
             Decision decision = prepared[i] != null ? prepared[i] : newFieldsOf(operations.get(i));
-            if (decision instanceof Decision.NeedsMapping needed) additions.put(i, needed);
+            if (decision instanceof Decision.Unsettled write)
+                needs.put(i, new Mappings.Need(write, write instanceof Decision.NeedsMapping));
         }
-        return additions.keySet().stream().allMatch(i -> prepared[i] != null) ? additions : rehearse(term);
+        if (hasNewFields(needs) && needs.keySet().stream().anyMatch(i -> prepared[i] == null)) needs = rehearse(term);
+        return hasNewFields(needs) ? needs : Map.of();
     }
 
-    /** Goes through the batch as if Lucene took every write, so that a later one that would conflict adds no field. */
-    private Map<Integer, Decision.NeedsMapping> rehearse(long term) throws IOException {
-        Map<Integer, Decision.NeedsMapping> additions = new LinkedHashMap<>();
+    private static boolean hasNewFields(Map<Integer, Mappings.Need> needs) {
+        return needs.values().stream().anyMatch(need -> need.write() instanceof Decision.NeedsMapping);
+    }
+
+    /**
+     * Goes through the batch as if Lucene took every write that fits the fields before it. So a later one that would conflict adds
+     * no field, and none builds on a source that will be refused.
+     */
+    private Map<Integer, Mappings.Need> rehearse(long term) throws IOException {
+        Map<Integer, Mappings.Need> needs = new LinkedHashMap<>();
+        GrowingSchema schema = new GrowingSchema(decider.schema());
         long loadedBefore = loadedBytes.get();
         long seqNo = ledger.maxSeqNo();
         for (int i = 0; i < prepared.length; i++) {
@@ -114,17 +124,19 @@ final class Batch {
                 Document old = Objects.requireNonNull(documents.find(id, true));
                 byte[] source = Amendment.edited(Objects.requireNonNull(old.source()), amend.edits());
                 latest.put(id, new Document(id, new Revision(amend.version(), ++seqNo, term), old.routing(), source));
-            } else if (decision instanceof Decision.NeedsMapping write) {
+            } else if (decision instanceof Decision.Unsettled write) {
+                boolean fits = schema.offer(write).fits();
+                needs.put(i, new Mappings.Need(write, fits));
+                if (!fits) continue;
                 latest.put(
                         id,
                         new Document(
                                 id, new Revision(write.version(), ++seqNo, term), write.routing(), write.source()));
-                additions.put(i, write);
             }
         }
         latest.clear();
         loadedBytes.set(loadedBefore);
-        return additions;
+        return needs;
     }
 
     /** The writes after a refusal for overload are refused too, so they must add no field. */
@@ -138,9 +150,9 @@ final class Batch {
             case Operation.Update update -> {
                 Decision decision = newFieldsOf(operation, update.changes());
                 byte[] upsert = update.upsert();
-                yield decision instanceof Decision.NeedsMapping || upsert == null
-                        ? decision
-                        : newFieldsOf(operation, upsert);
+                if (decision instanceof Decision.NeedsMapping || upsert == null) yield decision;
+                Decision ifAbsent = newFieldsOf(operation, upsert);
+                yield ifAbsent instanceof Decision.Unsettled ? ifAbsent : decision;
             }
             case Operation.Delete _, Operation.Get _ -> null;
         };
@@ -163,6 +175,7 @@ final class Batch {
                     ? refusal
                     : switch (decision != null ? decision : decide(operation)) {
                         case Decision.Answer answer -> answer.outcome();
+                        case Decision.Unfit unfit -> new Outcome.Failed(unfit.cause());
                         case Decision.NeedsMapping _ ->
                             refused("the mapping changed while the write was being applied");
 

@@ -166,7 +166,14 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
         long version = operation.condition().versionAfter(current);
         if (held != null && edits != null && isCurrent(held))
             return new Decision.Amend(held.place(), held.seqNo(), version, source, edits);
-        return switch (DocumentParser.parse(schema, operation.id(), source)) {
+        ParsedDocument parsed;
+        try {
+            parsed = DocumentParser.parse(schema, operation.id(), source);
+        } catch (SluiceException e) {
+            if (e.status() != 400) throw e;
+            return new Decision.Unfit(operation.id(), version, routing, source, e);
+        }
+        return switch (parsed) {
             case ParsedDocument.Fields(var fields) -> {
                 IndexedBy today = indexedBy(schema, source.length, fields);
                 if (held != null && edits != null && held.indexedBy().shape() == today.shape())

@@ -1,6 +1,7 @@
 package io.sluice.write.primary;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment.Edit;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.writer.Place;
@@ -38,7 +39,23 @@ sealed interface Decision {
     record Amend(@Nullable Place place, long editedSeqNo, long version, byte @Nullable [] source, List<Edit> edits)
             implements Decision {}
 
+    /** A write whose fate the new fields of earlier writes may change. */
+    sealed interface Unsettled extends Decision {
+        String id();
+
+        long version();
+
+        @Nullable
+        String routing();
+
+        byte[] source();
+    }
+
     /** A write that has to wait until the mapping has its new fields. */
     record NeedsMapping(String id, long version, @Nullable String routing, byte[] source, ObjectNode addition)
-            implements Decision {}
+            implements Unsettled {}
+
+    /** A write that this mapping refuses. One with more fields may not: {@code [1, "large"]} maps no field, but fits a text. */
+    record Unfit(String id, long version, @Nullable String routing, byte[] source, SluiceException cause)
+            implements Unsettled {}
 }

@@ -14,6 +14,10 @@ public final class EmptyIndex {
 
     /** Null if it would take the write. */
     public static @Nullable Outcome refusalOf(Operation operation) {
-        return DECIDER.decide(operation, null) instanceof Decision.Answer answer ? answer.outcome() : null;
+        return switch (DECIDER.decide(operation, null)) {
+            case Decision.Answer answer -> answer.outcome();
+            case Decision.Unfit unfit -> new Outcome.Failed(unfit.cause());
+            case Decision.Write _, Decision.Amend _, Decision.NeedsMapping _ -> null;
+        };
     }
 }

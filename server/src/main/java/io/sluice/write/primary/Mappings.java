@@ -7,8 +7,6 @@ import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.mapping.DocumentParser;
-import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import io.sluice.write.message.Addressing;
@@ -38,18 +36,29 @@ final class Mappings {
         }
     }
 
-    /** What came of storing a batch's new fields, by the position of the write that brought them. */
-    record Extended(Set<Integer> added, Map<Integer, SluiceException> refused) {}
+    /**
+     * A write to judge by the fields of those before it.
+     *
+     * @param expectedToFit what was assumed of it when the later writes were decided
+     */
+    record Need(Decision.Unsettled write, boolean expectedToFit) {}
 
-    /** Which of a batch's writes were decided as if the earlier writes to their id succeed. */
+    /**
+     * What came of storing a batch's new fields, by the position of the write that brought them.
+     *
+     * @param unexpected the writes that fared otherwise than was assumed
+     */
+    record Extended(Set<Integer> added, Map<Integer, SluiceException> refused, Set<Integer> unexpected) {}
+
+    /** Which of a batch's writes were decided on an assumption about earlier ones. */
     interface Dependents {
         /** Whether a later write has the same id. */
         boolean isFollowed(int position);
 
         boolean dependsOnEarlier(int position);
 
-        /** The position of the first write that depends on this one and may add to the schema, or one past the batch. */
-        int firstWithNewFieldsAfter(int position, Schema schema);
+        /** The position of the first write that depends on this one and that the schema does not settle, or one past the batch. */
+        int firstUnsettledAfter(int position, Schema schema);
     }
 
     Mappings(CatalogService catalog, Schemas schemas, String indexUuid) {
@@ -120,17 +129,19 @@ final class Mappings {
 
     /**
      * Stores new fields with one change of the catalog. Each source is parsed again with the fields of those before it,
-     * so that one which they make unfit adds none of its own.
+     * so that one which they make unfit adds none of its own, and those of later ones cannot let it in.
      *
-     * <p>Writes that depend on a refused one are left for the caller to decide again. So is everything after the first of them
-     * that may add fields, since the first type wins.
+     * <p>Writes that depend on one that fares otherwise than expected are left for the caller to decide again. So is everything
+     * after the first of them that is unsettled, since the first type wins.
      */
     CompletableFuture<Extended> extend(
-            Map<Integer, Decision.NeedsMapping> needs, Dependents dependents, Addressing addressing) {
-        Extended outcome = new Extended(ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>());
+            Map<Integer, Mappings.Need> needs, Dependents dependents, Addressing addressing) {
+        Extended outcome =
+                new Extended(ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
         return catalog.update(current -> {
                     outcome.added().clear();
                     outcome.refused().clear();
+                    outcome.unexpected().clear();
                     IndexMetadata index = current.byUuid(indexUuid);
                     if (index == null) return current;
                     SluiceException forbidden = addressing.refusalBy(current, indexUuid);
@@ -145,32 +156,29 @@ final class Mappings {
     }
 
     private static Schema extend(
-            Schema before, Map<Integer, Decision.NeedsMapping> needs, Dependents dependents, Extended outcome) {
-        Schema schema = before;
+            Schema before, Map<Integer, Mappings.Need> needs, Dependents dependents, Extended outcome) {
+        GrowingSchema schema = new GrowingSchema(before);
         Set<ObjectNode> mapped = new HashSet<>();
-        Set<String> refusedIds = new HashSet<>();
+        Set<String> misjudgedIds = new HashSet<>();
         int end = Integer.MAX_VALUE;
-        for (Map.Entry<Integer, Decision.NeedsMapping> entry : needs.entrySet()) {
+        for (Map.Entry<Integer, Need> entry : needs.entrySet()) {
             int position = entry.getKey();
             if (position >= end) break;
-            Decision.NeedsMapping need = entry.getValue();
+            Decision.Unsettled write = entry.getValue().write();
+            ObjectNode addition = write instanceof Decision.NeedsMapping needed ? needed.addition() : null;
             // Its values may be unfit all the same, which only matters here if another write builds on it.
-            if (mapped.contains(need.addition()) && !dependents.isFollowed(position)) continue;
-            if (refusedIds.contains(need.id()) && dependents.dependsOnEarlier(position)) continue;
-            try {
-                if (DocumentParser.parse(schema, need.id(), need.source())
-                        instanceof ParsedDocument.NeedsMapping still) {
-                    schema = schema.mergeDynamic(still.addition());
-                    outcome.added().add(position);
-                }
-                mapped.add(need.addition());
-            } catch (SluiceException e) {
-                outcome.refused().put(position, e);
-                if (refusedIds.add(need.id()))
-                    end = Math.min(end, dependents.firstWithNewFieldsAfter(position, schema));
-            }
+            if (addition != null && mapped.contains(addition) && !dependents.isFollowed(position)) continue;
+            if (misjudgedIds.contains(write.id()) && dependents.dependsOnEarlier(position)) continue;
+            GrowingSchema.Verdict verdict = schema.offer(write);
+            if (verdict.addsFields()) outcome.added().add(position);
+            if (verdict.refusal() != null) outcome.refused().put(position, verdict.refusal());
+            else if (addition != null) mapped.add(addition);
+            if (verdict.fits() == entry.getValue().expectedToFit()) continue;
+            outcome.unexpected().add(position);
+            if (misjudgedIds.add(write.id()))
+                end = Math.min(end, dependents.firstUnsettledAfter(position, schema.current()));
         }
-        return schema;
+        return schema.current();
     }
 
     private Definition newest(long atLeast) throws IOException {

@@ -32,6 +32,7 @@ final class NewFields implements Mappings.Dependents {
     private final Scheduler scheduler;
     private final Set<Integer> added = new HashSet<>();
     private final Map<Integer, SluiceException> refused = new HashMap<>();
+    private final Set<Integer> unexpected = new HashSet<>();
     private final List<Operation> operations;
     private final Map<String, List<Integer>> positionsById = new HashMap<>();
     private int rounds;
@@ -52,7 +53,7 @@ final class NewFields implements Mappings.Dependents {
     }
 
     /** Stores the fields, or if there are none, reads a newer catalog. It fails with a 429 only if it has stored nothing. */
-    CompletableFuture<Void> learn(Map<Integer, Decision.NeedsMapping> needs, Addressing addressing) {
+    CompletableFuture<Void> learn(Map<Integer, Mappings.Need> needs, Addressing addressing) {
         if (rounds++ == MAX_ROUNDS) {
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("the index's mapping keeps changing, or the index is being deleted"));
@@ -74,7 +75,8 @@ final class NewFields implements Mappings.Dependents {
                 .thenAccept(outcome -> {
                     added.addAll(outcome.added());
                     // A round that settles a write is no sign of a mapping that keeps changing.
-                    if (!refused.keySet().containsAll(outcome.refused().keySet())) rounds--;
+                    if (unexpected.addAll(outcome.unexpected())
+                            || !refused.keySet().containsAll(outcome.refused().keySet())) rounds--;
                     refused.putAll(outcome.refused());
                 });
     }
@@ -93,10 +95,10 @@ final class NewFields implements Mappings.Dependents {
     }
 
     @Override
-    public int firstWithNewFieldsAfter(int position, Schema schema) {
+    public int firstUnsettledAfter(int position, Schema schema) {
         return sharingIdWith(position).stream()
                 .filter(later -> later > position && dependsOnEarlier(later))
-                .filter(later -> mayAddFields(operations.get(later), schema))
+                .filter(later -> isUnsettled(operations.get(later), schema))
                 .findFirst()
                 .orElse(operations.size());
     }
@@ -105,7 +107,7 @@ final class NewFields implements Mappings.Dependents {
         return positionsById.getOrDefault(operations.get(position).id(), List.of(position));
     }
 
-    private static boolean mayAddFields(Operation operation, Schema schema) {
+    private static boolean isUnsettled(Operation operation, Schema schema) {
         Predicate<byte[]> hasNew =
                 source -> DocumentParser.parse(schema, operation.id(), source) instanceof ParsedDocument.NeedsMapping;
         try {
@@ -116,8 +118,8 @@ final class NewFields implements Mappings.Dependents {
                 case Operation.Delete _, Operation.Get _ -> false;
             };
         } catch (SluiceException _) {
-            // Changes that are unfit alone may fit their document.
-            return operation.action() instanceof Operation.Update;
+            // Changes that are unfit alone may fit their document, and any source may fit a later write's fields.
+            return true;
         }
     }
 

@@ -225,7 +225,7 @@ final class PrimaryShard implements Primary {
 
     private Turn prepareAndApply(Batch batch, Stamp stamp, boolean inDoubt, Definition.Id definition)
             throws IOException {
-        Map<Integer, Decision.NeedsMapping> additions = batch.prepare(term);
+        Map<Integer, Mappings.Need> additions = batch.prepare(term);
         if (!additions.isEmpty()) return new Turn.NeedsMapping(additions);
         lock.lock();
         try {

@@ -13,7 +13,7 @@ sealed interface Turn {
     record Answered(CompletableFuture<ShardReply> reply) implements Turn {}
 
     /** Nothing was applied. It needs these additions to the mapping first, or with none just a newer catalog. */
-    record NeedsMapping(Map<Integer, Decision.NeedsMapping> additions) implements Turn {}
+    record NeedsMapping(Map<Integer, Mappings.Need> additions) implements Turn {}
 
     /** Nothing was applied. The log is full, and this completes when it is worth trying again. */
     record NeedsRoom(CompletableFuture<Void> room) implements Turn {}

@@ -47,6 +47,9 @@ final class WriteMemory {
             bill.cover(0);
             Decision decision = meter.run(decider::get);
             if (decision instanceof Decision.Answer(Outcome.Failed _)) return bill.cancel(decision);
+            // One that has used up its steps is too costly to try by another mapping.
+            if (decision instanceof Decision.Unfit unfit)
+                return bill.cancel(meter.steps() > Meter.DOCUMENT_STEPS ? failed(unfit.cause()) : unfit);
             bill.cover(meter.bytes());
             meter.shareTerms();
             unusualBytes.addAndGet(Math.max(0, meter.bytes() - bill.usualBytes));

@@ -286,9 +286,8 @@ class PrimaryShardTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true,true,1", "true,false,1", "false,false,2"})
-    void refusedWritesWhoseIdsComeAgainWithNewFieldsShareChangesOfTheCatalog(
-            boolean whole, boolean atOnce, int changes) {
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void refusedWritesWhoseIdsComeAgainWithNewFieldsShareChangesOfTheCatalog(boolean whole, boolean atOnce) {
         List<Operation> batch = new ArrayList<>();
         List<Operation> atTheEnd = new ArrayList<>();
         List<String> expected = new ArrayList<>();
@@ -308,7 +307,7 @@ class PrimaryShardTest {
                 .zipSatisfy(expected, (outcome, start) -> assertThat(outcome).startsWith(start));
         assertThat(rig.catalog.index().mappings().path("properties").has("lining"))
                 .isFalse();
-        assertThat(rig.catalog.index().mappingVersion()).isEqualTo(before + changes);
+        assertThat(rig.catalog.index().mappingVersion()).isEqualTo(before + 1);
     }
 
     @ParameterizedTest

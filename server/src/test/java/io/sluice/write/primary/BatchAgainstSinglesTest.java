@@ -1,0 +1,212 @@
+package io.sluice.write.primary;
+
+import static io.sluice.write.Operations.delete;
+import static io.sluice.write.Operations.external;
+import static io.sluice.write.Operations.index;
+import static io.sluice.write.Operations.json;
+import static io.sluice.write.Operations.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.write.Condition;
+import io.sluice.write.Operation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes with new fields go to one shard as a batch, and to another one by one. The two must not differ. */
+class BatchAgainstSinglesTest {
+    private static final int BATCHES = 12;
+    private static final List<String> MAPPINGS = List.of(
+            "{}",
+            "{'numeric_detection':true}",
+            "{'dynamic_templates':[{'t':{'match_mapping_type':'string','match':'a*','mapping':{'type':'keyword','copy_to':'to_{name}'}}}]}",
+            "{'dynamic':'strict_allow_templates','dynamic_templates':[{'t':{'match_mapping_type':'string','mapping':{'type':'keyword'}}}]}");
+    private static final List<String> VALUES = List.of(
+            "1",
+            "2",
+            "1.5",
+            "'11'",
+            "'n/a'",
+            "'2020-01-02'",
+            "true",
+            "null",
+            "[]",
+            "[1,'large']",
+            "[1,1.5]",
+            "{}",
+            "{'x':1}",
+            "{'x':'n/a'}",
+            "{'y':[1,'large']}");
+
+    private ShardRig together;
+    private ShardRig singly;
+
+    @BeforeEach
+    void open(@TempDir Path one, @TempDir Path other) throws IOException {
+        together = new ShardRig(one, "{}", 1 << 30);
+        singly = new ShardRig(other, "{}", 1 << 30);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        IOUtils.close(together::close, singly::close);
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("batch.seeds", 16));
+    }
+
+    @Test
+    void aMixedArrayIsJudgedByTheFieldsBeforeIt() {
+        assertThat(compare(List.of(
+                        index("a", "{'size':[1,'large']}"),
+                        index("b", "{'size':'large'}"),
+                        index("c", "{'size':[1,'large'],'stock':1}"),
+                        index("d", "{'stock':'none'}"))))
+                .containsExactly("failed 400", "CREATED v1 s0 t1", "CREATED v1 s1 t1", "failed 400");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"upsert", "create", "external"})
+    void badWritesThatAreMendedAtOnceShareOneChangeOfTheCatalog(String again) {
+        List<Operation> batch = new ArrayList<>();
+        for (int n = 0; n < 20; n++) {
+            batch.add(index("a" + n, "{'size" + n + "':10}"));
+            batch.add(index("b" + n, "{'size" + n + "':'11'}"));
+            batch.add(index("c" + n, "{'size" + n + "':'n/a'}"));
+            String mended = "{'size" + n + "':0,'note" + n + "':1}";
+            batch.add(
+                    switch (again) {
+                        case "upsert" -> upsert("c" + n, mended, mended);
+                        case "create" -> index("c" + n, mended, Condition.ABSENT);
+                        default -> index("c" + n, mended, external(2));
+                    });
+        }
+        assertThat(compare(batch)).filteredOn("failed 400"::equals).hasSize(20);
+        assertThat(together.catalog.index().mappingVersion()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRandomBatchTakesOneChangeOfTheCatalog(int seed) throws IOException {
+        Random random = start(seed);
+        for (int n = 0; n < BATCHES; n++) {
+            long before = together.catalog.index().mappingVersion();
+            compare(randomBatch(random, n, singly.primary.maxSeqNo() + 3));
+            assertThat(together.catalog.index().mappingVersion()).isLessThanOrEqualTo(before + 1);
+        }
+        together.failOver();
+        compareDocuments();
+    }
+
+    /**
+     * The rival's fields come after the batch was rehearsed, as those of a bulk's other shards do. No condition here guesses a
+     * sequence number that is yet to be given, since a race may leave such a write unfinished.
+     */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRandomBatchThatLosesARaceIsJudgedByTheWinnersFields(int seed) throws IOException {
+        Random random = start(seed);
+        for (int n = 0; n < BATCHES; n++) {
+            String type = pick(random, List.of("long", "keyword", "boolean", "object"));
+            ObjectNode won = (ObjectNode) Json.parse(json("{'properties':{'a" + n + "':{'type':'" + type + "'}}}"));
+            singly.catalog
+                    .update(catalog -> catalog.with(extended(singly.catalog.index(), won)))
+                    .join();
+            together.catalog.rival = catalog -> {
+                together.catalog.rival = UnaryOperator.identity();
+                return catalog.with(extended(together.catalog.index(), won));
+            };
+            List<Operation> batch = new ArrayList<>(randomBatch(random, n, singly.primary.maxSeqNo()));
+            batch.add(index("last", "{'surely_new" + n + "':'word'}"));
+            compare(batch);
+        }
+        together.failOver();
+        compareDocuments();
+    }
+
+    private static IndexMetadata extended(IndexMetadata index, ObjectNode addition) {
+        return index.withMappings(
+                Schema.of(index.settings(), index.mappings()).merge(addition).mappings());
+    }
+
+    private Random start(int seed) {
+        useMappings(MAPPINGS.get(seed % MAPPINGS.size()));
+        return new Random(seed);
+    }
+
+    private void useMappings(String mappings) {
+        together.catalog.replaceMappings(mappings.replace('\'', '"'));
+        singly.catalog.replaceMappings(mappings.replace('\'', '"'));
+    }
+
+    private List<String> compare(List<Operation> batch) {
+        List<String> expected =
+                batch.stream().map(write -> singly.write(write).getFirst()).toList();
+        assertThat(together.write(batch.toArray(Operation[]::new))).isEqualTo(expected);
+        assertThat(together.catalog.index().mappings())
+                .isEqualTo(singly.catalog.index().mappings());
+        compareDocuments();
+        return expected;
+    }
+
+    private void compareDocuments() {
+        for (int n = 0; n < 3 * BATCHES; n++) assertThat(together.get("d" + n)).isEqualTo(singly.get("d" + n));
+    }
+
+    /** Each has fields of its own, and shares some of its ids with the one before. */
+    private List<Operation> randomBatch(Random random, int number, long highestSeqNo) {
+        int ids = 1 + random.nextInt(8);
+        return Stream.generate(
+                        () -> randomWrite(random, "d" + (2 * number + random.nextInt(ids)), number, highestSeqNo))
+                .limit(2 + random.nextInt(14))
+                .toList();
+    }
+
+    private Operation randomWrite(Random random, String id, int number, long highestSeqNo) {
+        String source = randomSource(random, number);
+        Condition recent = new Condition(Condition.Kind.SEQ_NO, Math.max(0, highestSeqNo - random.nextInt(3)), 1);
+        return switch (random.nextInt(10)) {
+            case 0 -> delete(id, Condition.NONE);
+            case 1 -> index(id, source, Condition.ABSENT);
+            case 2 -> index(id, source, external(1 + random.nextInt(5)));
+            case 3 -> index(id, source, recent);
+            case 4, 5 -> update(id, source);
+            case 6 -> upsert(id, source, randomSource(random, number));
+            default -> index(id, source);
+        };
+    }
+
+    private static String randomSource(Random random, int number) {
+        return Stream.of("a", "b", "c", "d")
+                .filter(_ -> random.nextInt(5) < 2)
+                .map(name -> "'" + name + number + "':" + pick(random, VALUES))
+                .collect(Collectors.joining(",", "{", "}"));
+    }
+
+    private static Operation upsert(String id, String changes, String source) {
+        return new Operation(id, null, Condition.NONE, new Operation.Update(json(changes), json(source), true, false));
+    }
+
+    private static String pick(Random random, List<String> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
