@@ -3,10 +3,12 @@ package io.sluice.write.route;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
+import io.sluice.write.Outcome;
 import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +44,9 @@ final class Delivery {
     private final CompletableFuture<ShardReply> reply = new CompletableFuture<>();
 
     private final Set<String> lostBy = new LinkedHashSet<>();
+    /** The numbers of the attempts that caused doubt, less those whose late replies rule out stray fields. */
+    private final Set<Integer> unaccounted = new HashSet<>();
+
     private @Nullable Attempt latest;
     private boolean awaitingReply;
     private boolean inDoubt;
@@ -102,9 +107,9 @@ final class Delivery {
         return reply;
     }
 
-    /** Whether an attempt went unanswered. */
-    synchronized boolean wasInDoubt() {
-        return inDoubt;
+    /** Whether an earlier attempt may have added the new fields of a write that it did not save. */
+    synchronized boolean mayHaveLeftFields() {
+        return !unaccounted.isEmpty();
     }
 
     long remainingMillis() {
@@ -125,6 +130,7 @@ final class Delivery {
             if (!moved && (awaitingReply || !due)) return null;
             if (awaitingReply && latest != null && latest.node() != null) {
                 inDoubt = true;
+                unaccounted.add(latest.number());
                 lastProblem = "node [" + latest.node() + "] lost it before it answered";
             }
             if (node != null && !lostBy.contains(node) && mayEndNodes()) {
@@ -177,6 +183,7 @@ final class Delivery {
     /** Takes an attempt's reply, and says whether to try again. */
     boolean settle(Attempt attempt, ShardReply answer) {
         synchronized (this) {
+            if (leftNoFields(answer)) unaccounted.remove(attempt.number());
             if (!isLatest(attempt)) return false;
             awaitingReply = false;
             switch (answer) {
@@ -195,6 +202,7 @@ final class Delivery {
                 }
                 case ShardReply.Unknown unknown -> {
                     inDoubt = true;
+                    unaccounted.add(attempt.number());
                     lastProblem = unknown.reason();
                 }
             }
@@ -204,6 +212,14 @@ final class Delivery {
             reply.completeExceptionally(SluiceException.rejected(refused.reason()));
         else reply.complete(answer);
         return false;
+    }
+
+    /** A primary that has stored a write's fields without saving it leaves the outcome open, of that write or of the whole batch. */
+    private static boolean leftNoFields(ShardReply answer) {
+        if (!(answer instanceof ShardReply.Done done)) return !(answer instanceof ShardReply.Unknown);
+        return done.outcomes().stream()
+                .noneMatch(
+                        outcome -> outcome instanceof Outcome.Failed(SluiceException cause) && cause.status() >= 500);
     }
 
     /** A 404 tells the client that nothing was applied, so a write that may have been gets a 503. */

@@ -85,7 +85,7 @@ final class Share {
         CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
             if (stamp != null) router.stamps().finish(first.shard(), stamp);
             if (reply instanceof ShardReply.Done done) {
-                take(done, stamp != null, delivery.wasInDoubt());
+                take(done, stamp != null, delivery.mayHaveLeftFields());
             } else {
                 failRest(batch.size(), (SluiceException) failure);
             }
@@ -97,7 +97,7 @@ final class Share {
                 : send(next -> router.courier().deliver(List.of(next))));
     }
 
-    private void take(ShardReply.Done done, boolean wrote, boolean inDoubt) {
+    private void take(ShardReply.Done done, boolean wrote, boolean mayHaveLeftFields) {
         maxSeqNo = done.maxSeqNo();
         long bytes = done.outcomes().stream().mapToLong(Outcome::contentBytes).sum();
         boolean room = bytes == 0 || memory.tryAdd((1 + ANSWER_COPIES) * bytes);
@@ -107,7 +107,8 @@ final class Share {
             outcomeBytes += bytes;
             for (Outcome outcome : done.outcomes()) {
                 int position = positions.get(answered++);
-                outcomes[position] = inDoubt ? router.doubtful().amend(items.get(position), outcome) : outcome;
+                outcomes[position] =
+                        mayHaveLeftFields ? router.doubtful().amend(items.get(position), outcome) : outcome;
             }
         }
         SluiceException stop = room ? interruption(done.outcomes()) : memory.refusal();

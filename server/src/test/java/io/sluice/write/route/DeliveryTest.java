@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Scheduler;
+import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.Stamp;
@@ -16,16 +17,47 @@ import org.junit.jupiter.api.Test;
 
 class DeliveryTest {
     private static final Duration AMPLE = Duration.ofHours(1);
+    private static final ShardReply CONFLICT = new ShardReply.Done(List.of(new Outcome.Conflict(null)), 0);
+
+    private static Delivery ofOneWrite() {
+        return new Delivery(
+                "items",
+                new ShardId("uuid", 0),
+                new ShardRequest.Writes(new Stamp(1, 0, 0), 1, List.of(index("x", "{}"))),
+                Delivery.Patience.from(Scheduler.system(), AMPLE, AMPLE));
+    }
+
+    @Test
+    void anOldPrimarysLateReplyTellsWhetherItLeftFields() {
+        assertThat(List.of(CONFLICT, new ShardReply.NotHere(), new ShardReply.Refused("full")))
+                .noneMatch(late -> mayHaveLeftFieldsAfterAMove(ofOneWrite(), late));
+        Outcome unfinished = new Outcome.Failed(Delivery.unavailable("its new fields were added"));
+        assertThat(List.of(new ShardReply.Unknown("sealed"), new ShardReply.Done(List.of(unfinished), 0)))
+                .allMatch(late -> mayHaveLeftFieldsAfterAMove(ofOneWrite(), late));
+    }
+
+    @Test
+    void aLateReplyDoesNotSpeakForAnotherAttempt() {
+        Delivery delivery = ofOneWrite();
+        assertThat(delivery.next(() -> "silent", true)).isNotNull();
+        assertThat(mayHaveLeftFieldsAfterAMove(delivery, new ShardReply.NotHere()))
+                .isTrue();
+    }
+
+    private static boolean mayHaveLeftFieldsAfterAMove(Delivery delivery, ShardReply late) {
+        Delivery.Attempt old = Objects.requireNonNull(delivery.next(() -> "a", true));
+        Delivery.Attempt next = Objects.requireNonNull(delivery.next(() -> "b", false));
+        delivery.settle(old, late);
+        assertThat(delivery.reply()).isNotDone();
+        delivery.settle(next, CONFLICT);
+        return delivery.mayHaveLeftFields();
+    }
 
     /** No order of the two threads may change the outcome. The rounds give a wrong one its chance to show. */
     @Test
     void aLateReplyDoesNotChangeWhyAWriteWasGivenUp() throws InterruptedException {
         for (int round = 0; round < 500; round++) {
-            Delivery delivery = new Delivery(
-                    "items",
-                    new ShardId("uuid", 0),
-                    new ShardRequest.Writes(new Stamp(1, 0, 0), 1, List.of(index("x", "{}"))),
-                    Delivery.Patience.from(Scheduler.system(), AMPLE, AMPLE));
+            Delivery delivery = ofOneWrite();
             Delivery.Attempt attempt = Objects.requireNonNull(delivery.next(() -> "z", true));
             List.of("x", "y", "z").forEach(delivery::onLostBy);
             CountDownLatch replying = new CountDownLatch(1);
