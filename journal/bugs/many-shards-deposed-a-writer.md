@@ -1,4 +1,4 @@
-# Creating 1,000 shards got a healthy writer deposed (partly open)
+# Creating 1,000 shards got a healthy writer deposed
 
 **Found by** an independent test of the core.
 
@@ -8,8 +8,10 @@
 
 **Fix.** `UrgentLines` lets 64 urgent requests be under way for all shards' own keys together, and 64 for any other one key, such as the head that a wide hand-over reads for each shard. Time in that line is no part of a try. Requests over a second old have a line apart, so that keys which never answer cannot fill it. With 2,900 shards on three cores, the writer stayed and the longest write took 2.4 s.
 
-**What remains.** It still happens when the cores are far too few. With the store and three nodes on four cores of a busy machine, the writer was deposed in 8 of 9 runs, and writes waited 15 to 33 s. We first blamed the disk, but in memory five runs did not end within 85 s either, with 300 threads waiting for a core. Probably the store itself then answers too late. No further fix has been tried.
+**It came back** with the store and three nodes on four cores of a busy machine: the writer was deposed in 8 of 9 runs, and writes waited 15 to 33 s. We blamed the disk, and then the store. A profile showed the nodes' own processors going to the S3 client, which is not yet compiled and gets through 100 to 200 requests a second. With 64 under way, and 64 more in the overdue line, requests outlasted their second, were cancelled and were sent again, the log's among them. Every copy also asked each second for an owner record that did not exist yet. After the failover, each of the 1,000 roles that ended walked the whole layout, and other fibers waited up to 2 s for a turn.
 
-**Cost.** A takeover claims 64 shards in each round trip. Each urgent request passes through a map.
+**Second fix.** The lines narrow, down to 4, while fibers run 20 ms or more after their answers came, and widen again when they are prompt. A request's own duration was rejected as the sign, since a slow store needs all 64. Copies that found no owner look again in turn, 16 a second and one more for each that finds it. A role that ends closes only its own copy. On the same cores the writer stayed, and the longest write took 1.2 s.
 
-**Test.** `UrgentLinesTest`. `known-issues/many-shards-depose-writer.py` shows what remains.
+**Cost.** A takeover claims 64 shards in each round trip, and fewer on a node that is short of processors. Each urgent request passes through a map.
+
+**Test.** `UrgentLinesTest`, `WideIndexTest`.

@@ -93,9 +93,10 @@ final class Attempt<T> {
     }
 
     private void awaitAny(long millis) {
-        fibers.waitFor(
-                CompletableFuture.anyOf(underWay().toArray(CompletableFuture<?>[]::new)),
-                Math.min(millis, Sender.WANTED_CHECK_MILLIS));
+        CompletableFuture<Long> endedAt = CompletableFuture.anyOf(underWay().toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> fibers.millis());
+        if (fibers.waitFor(endedAt, Math.min(millis, Sender.WANTED_CHECK_MILLIS)))
+            sender.budget().urgentLines().onResumed(fibers.millis() - endedAt.join());
     }
 
     private Stream<CompletableFuture<T>> underWay() {

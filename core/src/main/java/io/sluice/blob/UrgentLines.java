@@ -2,7 +2,7 @@ package io.sluice.blob;
 
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -12,7 +12,14 @@ import java.util.SequencedSet;
  * beside the log, run out of time there, and make a sound store look dead. Waiting here counts against nobody. For fibers only.
  */
 final class UrgentLines {
-    static final int STREAMS = 64;
+    private static final int MOST_STREAMS = 64;
+    private static final int FEWEST_STREAMS = 4;
+
+    /** A fiber that runs this long after it could have shows that the node is short of processors. */
+    private static final long LATE_MILLIS = 20;
+
+    private static final double KEPT_WHEN_LATE = 0.75;
+    private static final double ADDED_WHEN_PROMPT = 0.5;
 
     /** Each shard has keys of its own under this. Elsewhere, many shards may ask for one key, such as their old writer's head. */
     private static final String SHARD_KEYS = "shards/";
@@ -25,10 +32,15 @@ final class UrgentLines {
     private static final class Line {
         final SequencedSet<Signal> waiting = new LinkedHashSet<>();
         int underWay;
+
+        void wakeFirst() {
+            if (!waiting.isEmpty()) waiting.getFirst().raise();
+        }
     }
 
     private final Fibers fibers;
-    private final Map<Name, Line> lines = new HashMap<>();
+    private final Map<Name, Line> lines = new LinkedHashMap<>();
+    private double streams = MOST_STREAMS;
 
     UrgentLines(Fibers fibers) {
         this.fibers = fibers;
@@ -41,7 +53,7 @@ final class UrgentLines {
         Signal turn = new Signal(fibers);
         line.waiting.add(turn);
         try {
-            while (line.underWay >= STREAMS || !turn.equals(line.waiting.getFirst())) {
+            while (line.underWay >= streams || !turn.equals(line.waiting.getFirst())) {
                 turn.await(Fibers.FOREVER);
                 checkWanted.run();
             }
@@ -56,8 +68,19 @@ final class UrgentLines {
         };
     }
 
+    /**
+     * Takes how long after its answer a request's fiber got to run. On a node that is short of processors, more
+     * streams get no more done, and only slow each request. A store that is slow makes no fiber late, and needs them all.
+     */
+    void onResumed(long lateMillis) {
+        double before = streams;
+        double next = lateMillis >= LATE_MILLIS ? streams * KEPT_WHEN_LATE : streams + ADDED_WHEN_PROMPT;
+        streams = Math.clamp(next, FEWEST_STREAMS, MOST_STREAMS);
+        if (streams > before) lines.values().forEach(Line::wakeFirst);
+    }
+
     private void advance(Name name, Line line) {
-        if (!line.waiting.isEmpty()) line.waiting.getFirst().raise();
-        else if (line.underWay == 0) lines.remove(name);
+        line.wakeFirst();
+        if (line.waiting.isEmpty() && line.underWay == 0) lines.remove(name);
     }
 }

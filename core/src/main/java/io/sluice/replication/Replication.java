@@ -145,6 +145,10 @@ public final class Replication {
         if (!layout.shards().isEmpty()) everLed.retainAll(layout.shards().keySet());
         follower.keep(copies);
         roles.values().forEach(PrimaryRole::onLayout);
+        wakeWriter();
+    }
+
+    private void wakeWriter() {
         Writer running = runningWriter();
         if (running != null) running.onLayout();
     }
@@ -155,10 +159,17 @@ public final class Replication {
         roles.put(shard, role);
         node.fibers().start(() -> {
             role.run();
-            roles.remove(shard);
-            followLayout();
-            node.statusChanged().run();
+            onRoleEnded(shard);
         });
+    }
+
+    /** A thousand roles may end together, so none goes through the whole layout. */
+    private void onRoleEnded(ShardId shard) {
+        roles.remove(shard);
+        Layout.Assignment assignment = node.assignment(shard);
+        if (assignment == null || !assignment.copies().contains(node.name())) follower.drop(shard);
+        wakeWriter();
+        node.statusChanged().run();
     }
 
     /** The running writer, or a new one. */

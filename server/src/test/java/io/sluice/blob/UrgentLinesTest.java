@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class UrgentLinesTest {
     private static final int SHARDS = 1_000;
     private static final long REQUEST_MILLIS = 5;
+    private static final long DISTANT_MILLIS = 450;
 
     private final World world = new World(1);
     private final SimFibers fibers = new SimFibers(world);
@@ -26,6 +27,7 @@ final class UrgentLinesTest {
             getClass().getClassLoader(), new Class<?>[] {BlobStore.class}, (_, _, args) -> answer((String) args[0]));
     private final Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
     private long busyUntil;
+    private long requestMillis = REQUEST_MILLIS;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -49,6 +51,34 @@ final class UrgentLinesTest {
                 .isTrue();
     }
 
+    @Test
+    void aNodeThatIsShortOfProcessorsSendsFewAtOnceAndDoesNotBlameTheStore() {
+        requestMillis = 40;
+        crowdFor(60_000);
+        List<CompletableFuture<?>> burst = readMany(i -> Keys.owner(new ShardId("big", i)));
+        world.runFor(5_000);
+        for (int i = 0; i < 50; i++) {
+            assertThat(world.runUntil(read(Keys.log("own", i))::isDone, 1_000)).isTrue();
+            world.runFor(500);
+        }
+        assertThat(bucket.health().failingMillis()).isLessThan(500);
+        world.runFor(60_000);
+        assertThat(burst).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void aSlowStoreGetsEveryStreamOnceTheNodeKeepsUpAgain() {
+        crowdFor(3_000);
+        List<CompletableFuture<?>> burst = readMany(i -> Keys.owner(new ShardId("distant", i)));
+        world.runFor(3_000 + DISTANT_MILLIS * (SHARDS / 64 + 8));
+        assertThat(burst).allMatch(CompletableFuture::isDone);
+    }
+
+    /** The node's fibers get a processor once in 100 ms. */
+    private void crowdFor(long millis) {
+        for (long at = 0; at < millis; at += 100) world.after(at, () -> fibers.pause(99, false));
+    }
+
     private List<CompletableFuture<?>> readMany(IntFunction<String> key) {
         return IntStream.range(0, SHARDS)
                 .<CompletableFuture<?>>mapToObj(i -> read(key.apply(i)))
@@ -62,8 +92,13 @@ final class UrgentLinesTest {
     private CompletableFuture<BlobStore.Blob> answer(String key) {
         CompletableFuture<BlobStore.Blob> reply = new CompletableFuture<>();
         if (key.contains("silent")) return reply;
-        busyUntil = Math.max(busyUntil, world.now()) + REQUEST_MILLIS;
-        fibers.deliver(busyUntil - world.now(), () -> reply.complete(new BlobStore.Blob(new byte[1], "etag")));
+        Runnable send = () -> reply.complete(new BlobStore.Blob(new byte[1], "etag"));
+        if (key.contains("distant")) {
+            world.after(DISTANT_MILLIS, send);
+            return reply;
+        }
+        busyUntil = Math.max(busyUntil, world.now()) + requestMillis;
+        world.after(busyUntil - world.now(), send);
         return reply;
     }
 }

@@ -53,7 +53,7 @@ public final class Follower {
     private final Signal wake;
     private final ConcurrentMap<ShardId, Copy> copies = new ConcurrentSkipListMap<>();
     private final Set<String> reading = new HashSet<>();
-    private Set<ShardId> wanted = Set.of();
+    private Set<ShardId> wanted = new HashSet<>();
     private volatile boolean stopped;
 
     /** {@code onSealed} is told of each writer whose head is found sealed. */
@@ -117,9 +117,15 @@ public final class Follower {
 
     /** Opens and closes copies to match. */
     public void keep(SortedSet<ShardId> shards) {
-        wanted = shards;
+        wanted = new HashSet<>(shards);
         copies.values().stream().filter(copy -> !shards.contains(copy.shard())).forEach(Copy::close);
         shards.stream().filter(shard -> !copies.containsKey(shard)).forEach(this::open);
+    }
+
+    public void drop(ShardId shard) {
+        wanted.remove(shard);
+        Copy copy = copies.get(shard);
+        if (copy != null) copy.close();
     }
 
     /** The shard's copy, if it is open. Any thread may call it. */
@@ -213,6 +219,7 @@ public final class Follower {
 
     private void scheduleReads() {
         while (true) {
+            headReader.tidy();
             Map<String, List<Copy>> byWriter = copies.values().stream()
                     .filter(Copy::isOpen)
                     .collect(Collectors.groupingBy(

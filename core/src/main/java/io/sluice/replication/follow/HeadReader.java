@@ -11,13 +11,16 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Moment;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +32,16 @@ import org.slf4j.LoggerFactory;
 final class HeadReader {
     private static final Logger LOG = LoggerFactory.getLogger(HeadReader.class);
 
+    /** The copies of a wide new index would otherwise ask for their records faster than its primaries can write them. */
+    private static final int MISSES_PER_ROUND = 16;
+
     private final NodeContext node;
     private final Runnable onOwnerRead;
     private final Set<Copy> readingOwner = new HashSet<>();
     private final BiConsumer<Head, List<Copy>> onHead;
+
+    /** The copies that found no owner, in the order in which they look again. */
+    private final SequencedSet<Copy> ownerless = new LinkedHashSet<>();
 
     /** {@code onOwnerRead} runs after each read of an owner record, which may have made a read of a head due. */
     HeadReader(NodeContext node, BiConsumer<Head, List<Copy>> onHead, Runnable onOwnerRead) {
@@ -62,8 +71,24 @@ final class HeadReader {
     }
 
     void findOwners(List<Copy> copies) {
-        for (Copy copy : copies)
-            startOwnerRead(copy, () -> readOwner(node.bucket().requests(Priority.URGENT, copy::isOpen), copy));
+        List<Copy> due = Stream.concat(
+                        copies.stream().filter(copy -> !ownerless.contains(copy)),
+                        ownerless.stream().limit(MISSES_PER_ROUND))
+                .toList();
+        due.forEach(this::findOwner);
+    }
+
+    private void findOwner(Copy copy) {
+        ownerless.remove(copy);
+        startOwnerRead(copy, () -> {
+            if (readOwner(node.bucket().requests(Priority.URGENT, copy::isOpen), copy) == null) ownerless.add(copy);
+            else if (!ownerless.isEmpty()) findOwner(ownerless.getFirst());
+        });
+    }
+
+    /** Lets go of the copies that have closed, or have heard of an owner. */
+    void tidy() {
+        ownerless.removeIf(copy -> !copy.isOpen() || copy.source().writer() != null);
     }
 
     /** Nothing waits for it, so a record that cannot be read holds up no other copy's proofs. */
