@@ -1,11 +1,15 @@
-# An order is dropped if its client disconnects while the controller changes (open)
+# An order was dropped if its client disconnected while the controller changed
 
-**Found by** the developer of [the fix for dropped orders](order-dropped-on-disconnect.md). It is what remains of that bug.
+**Found by** the developer of [the fix for dropped orders](order-dropped-on-disconnect.md). It was what remained of that bug.
 
-**How it shows.** The controller is killed. A client sends a drain and closes the connection after 0.1 s, with no answer. The node is never drained.
+**How it showed.** The controller was killed. A client sent a drain and closed the connection after 0.1 s, with no answer. The node was never drained.
 
-**Cause.** A new controller does not know when its predecessors applied their orders. It turns away an abandoned order that is older than its term, which might undo one of them.
+**Cause.** A new controller did not know when its predecessors had applied their orders. It turned away any abandoned order that was older than its term, which might have undone one of them.
 
-**Fix.** Dating tickets back works only within one term. Across terms the layout and the roll would have to carry the age of each node's and shard's last order, which has not been tried. Wait for the answer, or repeat the order.
+**Fix.** For each node and shard, the layout says which layout took its last order, even one that changed nothing. Every node notes on its own clock when it first sees that change. As controller, it applies an abandoned order that is younger than that time for the same subject. Clocks of different nodes are still never compared.
 
-**Test.** `known-issues/order-dropped-in-election.py`.
+A successor that started after the order was given, or heard of the subject's previous order only after it, cannot tell which came first, and still turns it away.
+
+**Cost.** An entry in the layout for each node name and living shard that has had an order. An order that changes nothing now makes a new layout too.
+
+**Test.** `OrdersTest`: `anOrderWhoseClientHasLeftOutlastsAnElectionDespiteEarlierAndUnrelatedOnes`, and for the other side `aSuccessorThatWasAwayForALaterOrderLetsNoneUndoIt`.

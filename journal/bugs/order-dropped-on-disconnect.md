@@ -10,6 +10,6 @@
 
 After a pause of 0.2 s, 2 of 15 abandoned drains still undid their end. A ticket can arrive before the node has read the close, so the node now asks the kernel whether the client has closed.
 
-**Cost.** One more call for such an order, and 16 bytes in a ticket. An order that meets a change of controller [is still dropped](order-dropped-in-election.md).
+**Cost.** One more call for such an order, and 16 bytes in a ticket. An order that met a change of controller [needed a second fix](order-dropped-in-election.md).
 
 **Test.** `OrdersTest`: `anOrderWhoseClientHasLeftRunsDespiteEarlierAndUnrelatedOnes`, `theLaterOfTwoOrdersWhoseClientsHaveLeftStands`, `anOrderWhoseClientHasLeftUndoesNoneThatAnotherControllerTook`.

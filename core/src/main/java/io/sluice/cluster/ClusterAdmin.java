@@ -23,7 +23,14 @@ public interface ClusterAdmin {
 
     /** The request that gave an order. Once nobody waits for it, the order fails with a 503 rather than undo a later one. */
     interface Origin {
+        /** Whether its client certainly still waits. */
         boolean isAwaited();
+
+        /** Whether its client has certainly left, and so gets no answer. */
+        boolean isAbandoned();
+
+        /** When this node read it, on this node's clock. */
+        long readAtNanos();
 
         long leastAgeMillis();
 

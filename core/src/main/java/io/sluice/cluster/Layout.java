@@ -12,14 +12,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch rises with each new controller; 0 until this node has heard from one
  * @param version rises with each change within an epoch
+ * @param lastOrders for each node or shard that an operator has given an order for, by {@link #subjectOf subject}, the layout that
+ *     took the last one. An order that changed nothing counts too.
  */
 public record Layout(
         long epoch,
         long version,
         String controller,
         SortedMap<String, Member> nodes,
-        SortedMap<ShardId, Assignment> shards) {
+        SortedMap<ShardId, Assignment> shards,
+        SortedMap<String, Stamp> lastOrders) {
     public static final Layout NONE = new Layout(0, 0, "", new TreeMap<>(), new TreeMap<>());
+
+    /** For a cluster that has had no orders. */
+    public Layout(
+            long epoch,
+            long version,
+            String controller,
+            SortedMap<String, Member> nodes,
+            SortedMap<ShardId, Assignment> shards) {
+        this(epoch, version, controller, nodes, shards, new TreeMap<>());
+    }
+
+    /** A node's subject is its name, which has no space. */
+    public static String subjectOf(ShardId shard) {
+        return "shard " + shard;
+    }
 
     public boolean isAlive(String node) {
         Member member = nodes.get(node);

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
@@ -22,10 +24,16 @@ public record LayoutDelta(
         Stamp to,
         String controller,
         SortedMap<String, Optional<Member>> nodes,
-        SortedMap<ShardId, Optional<Assignment>> shards) {
+        SortedMap<ShardId, Optional<Assignment>> shards,
+        SortedMap<String, Optional<Stamp>> lastOrders) {
     public static LayoutDelta whole(Layout layout) {
         return new LayoutDelta(
-                Stamp.NONE, Stamp.of(layout), layout.controller(), present(layout.nodes()), present(layout.shards()));
+                Stamp.NONE,
+                Stamp.of(layout),
+                layout.controller(),
+                present(layout.nodes()),
+                present(layout.shards()),
+                present(layout.lastOrders()));
     }
 
     /** Returns the same layout if this change is not newer, or does not start from it. */
@@ -33,7 +41,12 @@ public record LayoutDelta(
         Layout base = from.equals(Stamp.NONE) ? Layout.NONE : layout;
         if (!to.isAfter(Stamp.of(layout)) || !from.equals(Stamp.of(base))) return layout;
         return new Layout(
-                to.epoch(), to.version(), controller, apply(base.nodes(), nodes), apply(base.shards(), shards));
+                to.epoch(),
+                to.version(),
+                controller,
+                apply(base.nodes(), nodes),
+                apply(base.shards(), shards),
+                apply(base.lastOrders(), lastOrders));
     }
 
     /** The nodes that it changes, and those that have or had a copy of a shard that it changes. Names may repeat. */
@@ -53,7 +66,8 @@ public record LayoutDelta(
                 Stamp.readFrom(in),
                 in.string(),
                 readChanges(in, Decoder::string, LayoutDelta::readMember),
-                readChanges(in, ShardId::readFrom, LayoutDelta::readAssignment));
+                readChanges(in, ShardId::readFrom, LayoutDelta::readAssignment),
+                readChanges(in, Decoder::string, Stamp::readFrom));
     }
 
     public byte[] toBytes() {
@@ -61,14 +75,9 @@ public record LayoutDelta(
         from.writeTo(out);
         to.writeTo(out);
         out.string(controller);
-        out.list(
-                nodes.entrySet(),
-                (change, _) ->
-                        out.string(change.getKey()).optional(change.getValue().orElse(null), LayoutDelta::write));
-        out.list(shards.entrySet(), (change, _) -> {
-            change.getKey().writeTo(out);
-            out.optional(change.getValue().orElse(null), LayoutDelta::write);
-        });
+        writeChanges(out, nodes, out::string, LayoutDelta::write);
+        writeChanges(out, shards, shard -> shard.writeTo(out), LayoutDelta::write);
+        writeChanges(out, lastOrders, out::string, Stamp::writeTo);
         return out.toBytes();
     }
 
@@ -94,6 +103,14 @@ public record LayoutDelta(
         for (int left = in.count(); left > 0; left--)
             changes.put(key.apply(in), Optional.ofNullable(in.optional(value)));
         return changes;
+    }
+
+    private static <K, V> void writeChanges(
+            Encoder out, SortedMap<K, Optional<V>> changes, Consumer<K> key, BiConsumer<V, Encoder> value) {
+        out.list(changes.entrySet(), (change, _) -> {
+            key.accept(change.getKey());
+            out.optional(change.getValue().orElse(null), value);
+        });
     }
 
     private static void write(Member member, Encoder out) {

@@ -7,10 +7,8 @@ import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.StatusDelta;
 import io.sluice.cluster.plan.Planner;
-import io.sluice.control.OrderTickets.Ticket;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.id.ShardId;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
@@ -19,9 +17,11 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -40,11 +40,17 @@ final class AdminClient implements ClusterAdmin {
     private final Transport transport;
     private final Supplier<Layout> layout;
     private final String localNode;
+    private final LongFunction<Executor> afterMillis;
 
     AdminClient(Transport transport, Supplier<Layout> layout, String localNode) {
+        this(transport, layout, localNode, millis -> CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS));
+    }
+
+    AdminClient(Transport transport, Supplier<Layout> layout, String localNode, LongFunction<Executor> afterMillis) {
         this.transport = transport;
         this.layout = layout;
         this.localNode = localNode;
+        this.afterMillis = afterMillis;
     }
 
     static SluiceException noController(String detail) {
@@ -56,8 +62,9 @@ final class AdminClient implements ClusterAdmin {
             Agent agent,
             LongSupplier millis,
             Function<Consumer<Planner>, CompletableFuture<Void>> office) {
-        OrderTickets tickets = new OrderTickets(() -> agent.layout().epoch(), millis);
-        agent.onChange(_ -> tickets.noticeEpoch());
+        OrderTickets tickets = new OrderTickets(millis);
+        agent.onChange(tickets::notice);
+        tickets.notice(agent.layout());
         transport.register(
                 Actions.TICKET,
                 (_, _) -> CompletableFuture.completedFuture(
@@ -67,8 +74,10 @@ final class AdminClient implements ClusterAdmin {
             Ticket ticket = Ticket.readFrom(in);
             List<Move> moves = in.list(Move::readFrom);
             boolean repeated = in.flag();
-            List<ShardId> shards = moves.stream().map(Move::shard).toList();
-            return office.apply(planner -> tickets.redeem(ticket, shards, () -> planner.move(moves, repeated)))
+            List<String> shards =
+                    moves.stream().map(Move::shard).map(Layout::subjectOf).toList();
+            return office.apply(planner ->
+                            tickets.redeem(ticket, planner.layout(), shards, () -> planner.move(moves, repeated)))
                     .thenApply(_ -> Actions.EMPTY);
         });
         transport.register(Actions.DRAIN, (_, request) -> {
@@ -76,7 +85,8 @@ final class AdminClient implements ClusterAdmin {
             Ticket ticket = Ticket.readFrom(in);
             String node = in.string();
             boolean draining = in.flag();
-            return office.apply(planner -> tickets.redeem(ticket, List.of(node), () -> planner.drain(node, draining)))
+            return office.apply(planner -> tickets.redeem(
+                            ticket, planner.layout(), List.of(node), () -> planner.drain(node, draining)))
                     .thenApply(_ -> Actions.EMPTY);
         });
     }
@@ -132,8 +142,7 @@ final class AdminClient implements ClusterAdmin {
                                 NO_CONTROLLER,
                                 "no controller confirmed the order, which may still take effect: " + error.reason()));
                     }
-                    return CompletableFuture.runAsync(
-                                    () -> {}, CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS))
+                    return CompletableFuture.runAsync(() -> {}, afterMillis.apply(RETRY_MILLIS))
                             .thenCompose(_ -> order(action, request, origin, attempt + 1));
                 });
     }
@@ -144,7 +153,9 @@ final class AdminClient implements ClusterAdmin {
             if (origin.isAwaited()) return CompletableFuture.completedFuture(first);
             // The date is as vague as the call was slow, and a slow first call is the usual reason for leaving.
             long leastAge = origin.leastAgeMillis();
-            return draw(controller).thenApply(second -> second.backdated(leastAge, origin.mostAgeMillis()));
+            Ticket.Reading abandoned =
+                    origin.isAbandoned() ? new Ticket.Reading(localNode, origin.readAtNanos()) : null;
+            return draw(controller).thenApply(second -> second.backdated(leastAge, origin.mostAgeMillis(), abandoned));
         });
     }
 

@@ -84,7 +84,9 @@ final class Agent implements AutoCloseable {
     Layout layoutAsHeard() {
         Layout last = layout;
         boolean led = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ledAtNanos) < FailureTimers.STANDARD.dropped();
-        return led ? last : new Layout(last.epoch(), last.version(), "", last.nodes(), last.shards());
+        return led
+                ? last
+                : new Layout(last.epoch(), last.version(), "", last.nodes(), last.shards(), last.lastOrders());
     }
 
     /** As in its last report. */

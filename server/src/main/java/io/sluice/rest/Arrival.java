@@ -63,6 +63,16 @@ public final class Arrival {
             }
 
             @Override
+            public boolean isAbandoned() {
+                return clientLeft.getAsBoolean();
+            }
+
+            @Override
+            public long readAtNanos() {
+                return readNanos;
+            }
+
+            @Override
             public long leastAgeMillis() {
                 return sinceReadMillis() + leastInSocket;
             }

@@ -103,7 +103,7 @@ final class ControlledCluster implements AutoCloseable {
     }
 
     ClusterAdmin adminOf(String node) {
-        return new AdminClient(nodes.get(node), () -> layoutOf(node), node);
+        return new AdminClient(nodes.get(node), () -> layoutOf(node), node, millis -> work -> after(millis, work));
     }
 
     void register(List<String> listed) {
@@ -192,12 +192,8 @@ final class ControlledCluster implements AutoCloseable {
         return nowMillis - start;
     }
 
-    /** An {@link AdminClient} pauses in real time before it tries again, so this keeps the clock to about that pace. */
-    void await(CompletableFuture<Void> order) throws InterruptedException {
-        while (!order.isDone()) {
-            runFor(1);
-            Thread.sleep(1);
-        }
+    void await(CompletableFuture<Void> order) {
+        runUntil(order::isDone);
         order.join();
     }
 

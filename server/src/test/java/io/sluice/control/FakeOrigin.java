@@ -7,9 +7,16 @@ import java.util.function.LongSupplier;
 public final class FakeOrigin implements ClusterAdmin.Origin {
     private final LongSupplier millis;
     private final long cameAtMillis;
+    private final long doubtMillis;
     private volatile boolean awaited = true;
 
     FakeOrigin(LongSupplier millis) {
+        this(millis, 0);
+    }
+
+    /** It may have lain in its socket for so long. */
+    FakeOrigin(LongSupplier millis, long doubtMillis) {
+        this.doubtMillis = doubtMillis;
         this.millis = millis;
         this.cameAtMillis = millis.getAsLong();
     }
@@ -28,12 +35,22 @@ public final class FakeOrigin implements ClusterAdmin.Origin {
     }
 
     @Override
+    public boolean isAbandoned() {
+        return !awaited;
+    }
+
+    @Override
+    public long readAtNanos() {
+        return cameAtMillis * 1_000_000;
+    }
+
+    @Override
     public long leastAgeMillis() {
         return millis.getAsLong() - cameAtMillis;
     }
 
     @Override
     public long mostAgeMillis() {
-        return leastAgeMillis();
+        return leastAgeMillis() + doubtMillis;
     }
 }

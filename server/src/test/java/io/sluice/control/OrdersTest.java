@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -233,6 +234,55 @@ class OrdersTest {
         cluster.runFor(3_000);
         assertThatThrownBy(() -> cluster.await(left)).hasMessageContaining("overtaken");
         assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isFalse();
+    }
+
+    @Test
+    void anOrderWhoseClientHasLeftOutlastsAnElectionDespiteEarlierAndUnrelatedOnes() {
+        cluster.await(drain(false));
+        CompletableFuture<Void> left = drainAndLeave(true, 1_000);
+        cluster.await(cluster.adminOf(SLOW).drain(NEXT, false, FakeOrigin.patient()));
+        cluster.kill(OLD);
+        cluster.elect(NEXT);
+        cluster.await(left);
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @Test
+    void aSuccessorThatWasAwayForALaterOrderLetsNoneUndoIt() {
+        CompletableFuture<Void> left = drainAndLeave(true, 8_000);
+        cluster.network = (from, to, _) -> from.equals(NEXT) == to.equals(NEXT) ? 1 : NEVER;
+        cluster.await(drain(false));
+        cluster.kill(OLD);
+        cluster.network = (_, _, _) -> 1;
+        cluster.elect(NEXT);
+        assertThatThrownBy(() -> cluster.await(left)).hasMessageContaining("overtaken");
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n001, 1", "n001, 50", "n003, 1", "n003, 50"})
+    void ofTwoAbandonedOrdersTooCloseToDateTheOneReadLastStands(String secondThrough, int firstHeldMillis) {
+        cluster.network = (_, _, action) -> action.equals(Actions.TICKET) ? firstHeldMillis : 1;
+        leaveInDoubt(CLIENT, false, 5);
+        cluster.network = (_, _, _) -> 1;
+        cluster.runFor(3);
+        leaveInDoubt(secondThrough, true, 5);
+        assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isTrue();
+    }
+
+    @Test
+    void anOrderThatMayPrecedeAnAcknowledgedOneGivesWayThoughAnAbandonedOneCameBetween() {
+        cluster.runFor(10_000);
+        cluster.await(drain(false));
+        cluster.await(drainAndLeave(false, 1));
+        leaveInDoubt(CLIENT, true, 2_000);
+        assertThat(settledUnder(OLD).nodes().get(TARGET).draining()).isFalse();
+    }
+
+    private void leaveInDoubt(String through, boolean draining, long doubtMillis) {
+        FakeOrigin origin = new FakeOrigin(cluster::nowMillis, doubtMillis);
+        origin.leave();
+        var _ = cluster.adminOf(through).drain(TARGET, draining, origin);
     }
 
     /** Its first call for a ticket is held up. */

@@ -19,6 +19,7 @@ final class Draft {
     private final String controller;
     private final long epoch;
     private final SortedMap<ShardId, Optional<Assignment>> shardChanges = new TreeMap<>();
+    private final SortedMap<String, Optional<Stamp>> orderChanges = new TreeMap<>();
     private final Set<String> touchedNodes = new LinkedHashSet<>();
     private Layout layout;
 
@@ -39,6 +40,14 @@ final class Draft {
 
     void remove(ShardState shard) {
         shardChanges.put(shard.id, Optional.empty());
+        String subject = Layout.subjectOf(shard.id);
+        if (layout.lastOrders().containsKey(subject)) orderChanges.put(subject, Optional.empty());
+        else orderChanges.remove(subject);
+    }
+
+    /** See {@link Layout#lastOrders}. */
+    void noteOrder(String subject) {
+        orderChanges.put(subject, Optional.of(nextStamp()));
     }
 
     /** Returns whether the shard's assignment differs from the published one. */
@@ -59,12 +68,22 @@ final class Draft {
             if (!Objects.equals(member, layout.nodes().get(name))) memberChanges.put(name, Optional.ofNullable(member));
         }
         touchedNodes.clear();
-        if (layout.epoch() == epoch && memberChanges.isEmpty() && shardChanges.isEmpty()) return null;
-        Stamp next = new Stamp(epoch, layout.epoch() == epoch ? layout.version() + 1 : 1);
-        LayoutDelta delta =
-                new LayoutDelta(Stamp.of(layout), next, controller, memberChanges, new TreeMap<>(shardChanges));
+        if (layout.epoch() == epoch && memberChanges.isEmpty() && shardChanges.isEmpty() && orderChanges.isEmpty())
+            return null;
+        LayoutDelta delta = new LayoutDelta(
+                Stamp.of(layout),
+                nextStamp(),
+                controller,
+                memberChanges,
+                new TreeMap<>(shardChanges),
+                new TreeMap<>(orderChanges));
+        orderChanges.clear();
         shardChanges.clear();
         layout = delta.applyTo(layout);
         return delta;
+    }
+
+    private Stamp nextStamp() {
+        return new Stamp(epoch, layout.epoch() == epoch ? layout.version() + 1 : 1);
     }
 }

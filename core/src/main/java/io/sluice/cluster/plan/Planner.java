@@ -174,11 +174,13 @@ public final class Planner {
      */
     public void move(List<ClusterAdmin.Move> moves, boolean repeated) {
         Moves.makeAll(state, moves, repeated);
+        moves.forEach(move -> draft.noteOrder(Layout.subjectOf(move.shard())));
     }
 
     public void drain(String name, boolean draining) {
         NodeState node = state.node(name);
         node.draining = draining;
+        draft.noteOrder(name);
         touch(node);
         if (draining && node.group != null) node.group.unseat(node);
         regroupSoon();
