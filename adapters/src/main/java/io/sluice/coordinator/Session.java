@@ -39,7 +39,7 @@ final class Session implements AutoCloseable {
     static final String NODES = "/sluice/nodes";
 
     /** One for each format. A node of an earlier release that outlives an upgrade can lead nobody, and must not be elected for it. */
-    private static final String ELECTION = "/sluice/election-" + Formats.CURRENT;
+    static final String ELECTION = "/sluice/election-" + Formats.CURRENT;
 
     private final CuratorFramework client;
     private final Registration self;

@@ -98,9 +98,12 @@ class MembershipTest {
     @Test
     void nodesRegisterAgainWithACoordinatorThatHasForgottenThem() throws Exception {
         AutoCloseable first = coordinator(0, List.of());
+        // A node that has had to wait for it would take that for an outage.
+        eventually(() -> assertThat(childrenOf("/")).isNotEmpty());
         Membership a = node("a", 1, 1);
         Membership b = node("b", 2, 2);
         awaitOneLeader(a, b);
+        awaitCandidates(2);
         Membership follower = a.leads() ? b : a;
         (a.leads() ? a : b).giveWay();
         eventually(() -> assertThat(follower.leads()).isTrue());
@@ -116,6 +119,7 @@ class MembershipTest {
     void aWorkingControllerIsElectedAgainAfterAnOutage() throws Exception {
         AutoCloseable first = coordinator(0, List.of());
         Membership controller = node("controller", 1, 1);
+        awaitCandidates(1);
         for (int i = 0; i < 7; i++) {
             node("n" + i, 2 + i, 1);
             following.add("n" + i);
@@ -142,6 +146,18 @@ class MembershipTest {
         security = theirs;
         node("stranger", 3, 3);
         awaitOneLeader(a, b);
+    }
+
+    /** A node takes its place in the election in the background, after it has started. */
+    private void awaitCandidates(int count) {
+        eventually(() -> assertThat(childrenOf(Session.ELECTION)).hasSize(count));
+    }
+
+    private List<String> childrenOf(String path) throws Exception {
+        try (CuratorFramework client = Session.newClient("127.0.0.1:" + ports.first(), null)) {
+            client.start();
+            return client.getChildren().forPath(path);
+        }
     }
 
     private static void awaitOneLeader(Membership a, Membership b) {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
@@ -105,7 +106,11 @@ final class Shards {
             bytes.seek(position);
             bytes.write(value ^ 1);
         }
-        Files.setLastModifiedTime(file, modified);
+        try {
+            Files.setLastModifiedTime(file, modified);
+        } catch (NoSuchFileException _) {
+            // A running audit has already found the damage, and deleted the file.
+        }
     }
 
     static void truncate(Path file, long length) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
+import io.sluice.index.Unaudited;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
@@ -50,7 +51,7 @@ final class ShardRig implements AutoCloseable {
     }
 
     ShardRig(Path folder, String mappingsJson, long heapBytes, int cores) throws IOException {
-        this(folder, mappingsJson, heapBytes, cores, new IndexResources());
+        this(folder, mappingsJson, heapBytes, cores, Unaudited.resources());
     }
 
     ShardRig(Path folder, String mappingsJson, long heapBytes, int cores, IndexResources resources) throws IOException {
