@@ -1,4 +1,4 @@
-"""A query can miss a document that has its words, if synonyms of several words are added at indexing, or `stop`, `unique` or `shingle` follows them.
+"""A phrase can miss a document that has its words or their synonyms, if synonyms of several words are added at indexing, or a filter tangles them.
 
 CONTROL=1 adds them only to the query, in its last filter.
 """
@@ -21,9 +21,9 @@ CASES = {
         "new york tv",
         phrase("york tv"),
     ),
-    "stop": (["stop"], ["plain", "stop"], "tv in new york", phrase("tv in new york")),
-    "unique": (["unique"], ["same", "unique"], "new york tv", phrase("new york tv")),
-    "shingle": (["shingle"], ["same", "shingle"], "new york tv", phrase("new york tv")),
+    "stop": (["stop"], ["plain", "stop"], "television set in ny", phrase("tv in ny")),
+    "unique": (["unique"], ["same", "unique"], "new york city tv", phrase("ny tv")),
+    "shingle": (["shingle"], ["same", "shingle"], "ny tv", phrase("new york tv")),
 }
 
 with Cluster("--nodes", 1, *QUICK) as c:

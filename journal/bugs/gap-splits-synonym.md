@@ -8,6 +8,6 @@
 
 **Fix.** If the analyzer tangles paths, and two neighboring positions have synonyms, no stop word that has one becomes a gap.
 
-**Cost.** Such a query can miss its own text, as in 0.2.0. That is part of `known-issues/tangled-synonyms-miss.py`.
+**Cost.** Such a query could miss its own text, as in 0.2.0, until [a later fix](own-words-lost-after-synonyms.md).
 
 **Test.** `RandomSynonymsTest.aTextFindsNoOtherText` with `plain stop`, which fails without the fix.

@@ -21,6 +21,6 @@ It is added only if those tokens include every term that the search analyzer ask
 **What failed.** For a synonym that indexing tears apart we tried Lucene's reading of the spoiled graph, limited to documents with all the words of one path. That still found `stand for tv` for `tv stand`.
 
 **Cost.** Three of the cured misses are back, as in 0.2.0: a text's own words that `stop` drops after `synonym`, or that `unique` or `shingle` changes after `synonym_graph`, in the search analyzer only.
-They left `aTextFindsItself` for `known-issues/tangled-synonyms-miss.py`, and `aTextFindsNoOtherText` checks them for wrong hits.
+[A later fix](own-words-lost-after-synonyms.md) cured those.
 
 **Test.** `RandomSynonymsTest.aTextFindsNoOtherText`, in which 12 of 13 pairs of analyzers failed without the fix, and `aTextThatIsFoundAnywayGetsNoMoreClauses` and `oneQuotedTermNeedsNoPositionsThoughIndexingSplitsIt` in `SynonymsAfterFiltersTest`.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -136,21 +137,28 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (usual == null) return null;
         if (group.size() > 1 && Trait.TANGLES_PATHS.isOf(analyzer)) return orOwnWordsInAnyField(usual, text, graph);
         PhraseQuery own = ownWords(indexed, graph);
-        return own == null ? usual : new OrOwnWords(usual, own, asOneWord(own));
+        return own == null ? usual : new OrOwnWords(usual, own, asOneWord(own), wordsOf(own));
     }
 
     private Query orOwnWordsInAnyField(Query usual, String text, @Nullable WordGraph graph) {
         List<Query> any = new ArrayList<>();
-        group.forEach((member, boost) -> {
-            if (!(member instanceof MappedText words)) return;
-            PhraseQuery own = new FieldQueryBuilder(matcher, member, analyzer, Map.of(member, 1f), 0)
+        int fewestWords = Integer.MAX_VALUE;
+        for (var member : group.entrySet()) {
+            if (!(member.getKey() instanceof MappedText words)) continue;
+            PhraseQuery own = new FieldQueryBuilder(matcher, words, analyzer, Map.of(words, 1f), 0)
                     .ownWords(
                             IndexedText.ifUnlike(
                                     analyzer, words, text, matcher.scope().meter()),
                             graph);
-            if (own != null) any.add(Queries.boost(own, boost * asOneWord(own)));
-        });
-        return any.isEmpty() ? usual : new OrOwnWords(usual, Queries.best(any, 0), 1);
+            if (own == null) continue;
+            any.add(Queries.boost(own, member.getValue() * asOneWord(own)));
+            fewestWords = Math.min(fewestWords, wordsOf(own));
+        }
+        return any.isEmpty() ? usual : new OrOwnWords(usual, Queries.best(any, 0), 1, fewestWords);
+    }
+
+    private static int wordsOf(PhraseQuery own) {
+        return (int) IntStream.of(own.getPositions()).distinct().count();
     }
 
     private @Nullable PhraseQuery ownWords(@Nullable IndexedText indexed, @Nullable WordGraph graph) {

@@ -33,7 +33,7 @@ record GraphWords(Occur operator, Function<Wording, Query> rowOf, Function<List<
         if (all.isEmpty()) return null;
         return needed.isEmpty() || needed.size() == all.size()
                 ? joined(all)
-                : new OrOwnWords(joined(all), joined(needed), 1);
+                : new OrOwnWords(joined(all), joined(needed));
     }
 
     private Query joined(List<Query> stretches) {

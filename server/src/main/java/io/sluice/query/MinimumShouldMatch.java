@@ -12,14 +12,26 @@ final class MinimumShouldMatch {
     private MinimumShouldMatch() {}
 
     static Query apply(Query query, @Nullable String rule) {
-        if (query instanceof OrOwnWords readings) return readings.withEach(reading -> apply(reading, rule));
-        if (rule == null || !(query instanceof BooleanQuery bool)) return query;
+        if (rule == null) return query;
+        if (query instanceof OrOwnWords readings) {
+            return phraseFallsShort(readings, rule)
+                    ? apply(readings.usual, rule)
+                    : readings.withEach(reading -> apply(reading, rule));
+        }
+        if (!(query instanceof BooleanQuery bool)) return query;
         int required = required(bool.getClauses(BooleanClause.Occur.SHOULD).size(), rule);
         if (required <= 0) return query;
         return new BooleanQuery.Builder()
                 .add(bool.clauses())
                 .setMinimumNumberShouldMatch(required)
                 .build();
+    }
+
+    /** No minimum applies to a phrase, so one with too few words would still match. */
+    private static boolean phraseFallsShort(OrOwnWords readings, String rule) {
+        return readings.ownIsPhrase()
+                && readings.allWords() instanceof BooleanQuery
+                && required(readings.phraseWorth(), rule) > readings.phraseWorth();
     }
 
     static int required(int optional, String rule) {

@@ -23,28 +23,47 @@ final class OrOwnWords extends Query {
     final Query own;
     final float ownBoost;
 
-    OrOwnWords(Query usual, Query own, float ownBoost) {
+    /** How many words it has if the own reading is a phrase, and otherwise 0. */
+    private final int phraseWords;
+
+    /** For own words that are clauses too. */
+    OrOwnWords(Query usual, Query own) {
+        this(usual, own, 1, 0);
+    }
+
+    OrOwnWords(Query usual, Query own, float ownBoost, int phraseWords) {
         this.usual = usual;
         this.own = own;
         this.ownBoost = ownBoost;
+        this.phraseWords = phraseWords;
     }
 
     Query withEach(UnaryOperator<Query> change) {
-        return new OrOwnWords(change.apply(usual), change.apply(own), ownBoost);
+        return new OrOwnWords(change.apply(usual), change.apply(own), ownBoost, phraseWords);
+    }
+
+    boolean ownIsPhrase() {
+        return phraseWords > 0;
+    }
+
+    /** The usual reading, with no other beside it. */
+    Query allWords() {
+        return usual instanceof OrOwnWords inner ? inner.allWords() : usual;
+    }
+
+    /** For how many optional clauses a match of the phrase counts. */
+    int phraseWorth() {
+        return Math.min(
+                phraseWords,
+                allWords() instanceof BooleanQuery words
+                        ? words.getClauses(BooleanClause.Occur.SHOULD).size()
+                        : 1);
     }
 
     private Query plain() {
-        return asksForMoreWordsThanItHas() || ownAddsNothing()
+        return ownAddsNothing()
                 ? usual
                 : Queries.best(List.of(usual, Queries.boost(new FurtherReading(own), ownBoost)), 0);
-    }
-
-    /** No minimum applies to a phrase, so that would still match. */
-    private boolean asksForMoreWordsThanItHas() {
-        return own instanceof PhraseQuery
-                && usual instanceof BooleanQuery words
-                && words.getMinimumNumberShouldMatch()
-                        > words.getClauses(BooleanClause.Occur.SHOULD).size();
     }
 
     /** So it is if any one word will do, and each hit of the own words has such a word. */

@@ -85,7 +85,7 @@ final class QueryString extends QueryParser {
         if (rule == null) return query;
         return query instanceof BoostQuery boosted
                 ? new BoostQuery(withMinimum(boosted.getQuery(), rule), boosted.getBoost())
-                : MinimumShouldMatch.apply(runs.spread(query), rule);
+                : runs.withMinimum(query, rule);
     }
 
     /** Both of Lucene's parsers call themselves at each parenthesis. */

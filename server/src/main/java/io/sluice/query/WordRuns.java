@@ -1,7 +1,9 @@
 package io.sluice.query;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause;
@@ -20,28 +22,63 @@ final class WordRuns {
         if (run.occur() == BooleanClause.Occur.SHOULD) runs.add(run);
     }
 
-    /** The query with the words of its runs as clauses of its own. */
-    Query spread(Query query) {
-        if (!(query instanceof BooleanQuery bool) || bool.clauses().stream().noneMatch(runs::contains)) return query;
-        Query usual = spread(bool, readings -> readings.usual);
-        for (BooleanClause clause : bool) {
-            if (runs.contains(clause) && unboosted(clause) instanceof OrOwnWords first)
-                return new OrOwnWords(usual, spread(bool, readings -> readings.own), first.ownBoost);
-        }
-        return usual;
+    /** The query with the words of its runs as clauses of its own, of which it asks for so many. */
+    Query withMinimum(Query query, String rule) {
+        if (!(query instanceof BooleanQuery bool) || bool.clauses().stream().noneMatch(runs::contains))
+            return MinimumShouldMatch.apply(query, rule);
+        Query all = spread(bool.clauses(), OrOwnWords::allWords);
+        Query needed = spread(bool.clauses(), WordRuns::neededWords);
+        Query words = MinimumShouldMatch.apply(needed.equals(all) ? all : new OrOwnWords(all, needed), rule);
+        return orOwnPhrases(words, bool, rule);
     }
 
-    private Query spread(BooleanQuery bool, Function<OrOwnWords, Query> reading) {
-        var spread = new BooleanQuery.Builder();
+    private static Query neededWords(OrOwnWords readings) {
+        if (!readings.ownIsPhrase()) return readings.own;
+        return readings.usual instanceof OrOwnWords inner ? inner.own : readings.usual;
+    }
+
+    /** A run that is found as it was indexed counts for all its words. As one clause it would lower a minimum such as 75%. */
+    private Query orOwnPhrases(Query words, BooleanQuery bool, String rule) {
+        List<Query> phrases = new ArrayList<>();
+        List<BooleanClause> others = new ArrayList<>();
+        int worth = 0;
+        float ownBoost = 1;
         for (BooleanClause clause : bool) {
+            if (runs.contains(clause) && unboosted(clause) instanceof OrOwnWords run && run.ownIsPhrase()) {
+                phrases.add(Queries.boost(run.own, boostOf(clause)));
+                worth += run.phraseWorth();
+                ownBoost = Math.min(ownBoost, run.ownBoost);
+            } else {
+                others.add(clause);
+            }
+        }
+        if (phrases.isEmpty()) return words;
+        BooleanQuery rest = spread(others, OrOwnWords::allWords);
+        int required = MinimumShouldMatch.required(
+                worth + rest.getClauses(BooleanClause.Occur.SHOULD).size(), rule);
+        var own = new BooleanQuery.Builder()
+                .add(rest.clauses())
+                .setMinimumNumberShouldMatch(Math.max(0, required - worth));
+        for (Query phrase : required <= 1 ? List.of(Queries.any(phrases)) : phrases)
+            own.add(phrase, BooleanClause.Occur.MUST);
+        return new OrOwnWords(words, own.build(), ownBoost, 0);
+    }
+
+    private BooleanQuery spread(List<BooleanClause> clauses, Function<OrOwnWords, Query> reading) {
+        var spread = new BooleanQuery.Builder();
+        for (BooleanClause clause : clauses) {
             Query run = unboosted(clause) instanceof OrOwnWords readings ? reading.apply(readings) : unboosted(clause);
-            float boost = clause.query() instanceof BoostQuery boosted ? boosted.getBoost() : 1;
+            float boost = boostOf(clause);
             if (!runs.contains(clause)) spread.add(clause);
             else if (run instanceof BooleanQuery words && anyOneWillDo(words))
                 words.forEach(word -> spread.add(Queries.boost(word.query(), boost), word.occur()));
             else spread.add(Queries.boost(run, boost), clause.occur());
         }
         return spread.build();
+    }
+
+    private static float boostOf(BooleanClause run) {
+        return run.query() instanceof BoostQuery boosted ? boosted.getBoost() : 1;
     }
 
     /** A lone field's boost lies around its words. */

@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FurtherReadingTest {
     /** Each count is the most that the clauses of the usual reading allow. */
@@ -90,6 +92,42 @@ class FurtherReadingTest {
     }
 
     @Test
+    void inAQueryStringTheTextAsIndexedCountsForAllItsWords() throws IOException {
+        var index = titles(
+                schema("parts flatten_graph", "parts"), "wi-fi hub stand", "oak table", "oak hub", "oak hub stand");
+        String query =
+                "{'query_string': {'query': 'wi-fi hub stand title:oak', 'default_field': 'title', 'minimum_should_match': '%s'}}";
+        for (String minimum : List.of("75%", "-1", "3"))
+            assertThat(index.search(json(query.replace("%s", minimum))))
+                    .as(minimum)
+                    .containsOnlyKeys("d0", "d3");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            'match': {'title': {'query': 'the tv', # }}
+            'multi_match': {'query': 'the tv', 'fields': ['title', 'body'], 'type': 'cross_fields', # }
+            'query_string': {'query': 'the tv -oak', 'default_field': 'title', # }
+            """, quoteCharacter = '"')
+    void aTextWhoseOwnWordIsDroppedFindsItselfUnlessTooFewAreLeft(String query) throws IOException {
+        var index = titles(schema("stop", "boxes stop"), "the tv", "set", "the oak");
+        assertThat(index.search(json("{" + query.replace("#", "'minimum_should_match': '100%'") + "}")))
+                .containsOnlyKeys("d0");
+        assertThat(index.search(json("{" + query.replace("#", "'minimum_should_match': 2") + "}")))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stop", "unique", "shingle"})
+    void aTextWhoseOwnWordIsReplacedDoesNotFindItself(String filter) throws IOException {
+        var index = titles(schema(filter, "boxes " + filter), "the tv of oak", "the tv of apple");
+        assertThat(index.search(json("{'match_phrase': {'title': 'the tv of oak'}}")))
+                .containsOnlyKeys("d0");
+        assertThat(index.search(json("{'match_phrase': {'title': 'the tv of apple'}}")))
+                .isEmpty();
+    }
+
+    @Test
     void aTangledTextFindsItselfAcrossFields() throws IOException {
         Schema schema =
                 Schema.of(json("""
@@ -107,6 +145,14 @@ class FurtherReadingTest {
                 {'multi_match': {'query': 'big apple tv', 'fields': ['title^2', 'body'], 'type': 'cross_fields', 'operator': 'and'}}"""))).containsOnlyKeys("d0", "d1");
     }
 
+    private static MemoryIndex titles(Schema schema, String... titles) {
+        return new MemoryIndex(
+                schema,
+                Stream.of(titles)
+                        .map(title -> json("{'title': '" + title + "'}"))
+                        .toList());
+    }
+
     private static JsonNode anyOf(String type, String text, int count) {
         return json("{'bool': {'should': %s}}"
                 .formatted(IntStream.range(0, count)
@@ -121,9 +167,10 @@ class FurtherReadingTest {
                    'parts': {'type': 'word_delimiter_graph', 'preserve_original': true},
                    'starts': {'type': 'edge_ngram', 'min_gram': 1, 'max_gram': 15},
                    'units': {'type': 'synonym_graph', 'synonyms': ['tv stand, media unit']},
+                   'boxes': {'type': 'synonym', 'synonyms': ['the tv, television set', 'apple => iphone']},
                    'screens': {'type': 'synonym_graph', 'synonyms': ['tv, television']}},
                  'analyzer': {'default': {'tokenizer': 'whitespace', 'filter': ['%s']},
                    'default_search': {'tokenizer': 'whitespace', 'filter': ['%s']}}}}""".formatted(indexing.replace(" ", "', '"), searching.replace(" ", "', '"))),
-                json("{'properties': {'title': {'type': 'text'}}}"));
+                json("{'properties': {'title': {'type': 'text'}, 'body': {'type': 'text'}}}"));
     }
 }

@@ -25,6 +25,7 @@ import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
+import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +99,12 @@ class RandomSynonymsTest {
             same unique             ; same unique
             same shingle            ; same shingle
             plain                   ; plain
+            stop                    ; plain stop
+            stop                    ; same flatten_graph stop
+            unique                  ; same unique
+            unique                  ; plain unique
+            shingle                 ; same shingle
+            stop shingle            ; same stop shingle
             """)
     void aTextFindsItself(String indexing, String searching) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
@@ -143,6 +150,10 @@ class RandomSynonymsTest {
             stop                     ; plain stop
             unique                   ; same unique
             shingle                  ; same shingle
+            stop                     ; renamed plain stop
+            stop                     ; plain renamed stop
+            unique                   ; renamed same unique
+            shingle                  ; renamed same shingle
             """)
     void aTextFindsNoOtherText(String indexing, String searching) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
@@ -151,17 +162,23 @@ class RandomSynonymsTest {
             if (seed % 2 == 0) parts.add(new Part("lamp-post", List.of("lamp-post")));
             String text = text(parts);
             List<String> titles = Stream.concat(
-                            Stream.of(text, text.replace("lamp-post", "post-lamp"), text.replace("new", "york")),
+                            Stream.of(
+                                    text,
+                                    text.replace("lamp-post", "post-lamp"),
+                                    text.replace("new", "york"),
+                                    text.replace("york", "new")),
                             Stream.generate(() -> draw.garbled(text)).limit(20))
                     .toList();
             Schema schema = draw.schema(indexing, searching);
             MemoryIndex index = draw.index(indexing, searching, titles.stream());
             var field = (MappedText) Objects.requireNonNull(schema.field("title"));
             var lucene = new QueryBuilder(field.searchAnalyzer(false));
-            lucene.setEnableGraphQueries(!searching.contains("shingle"));
+            lucene.setEnableGraphQueries(!searching.contains("shingle") && hasAPath(field.searchAnalyzer(false), text));
             lucene.setAutoGenerateMultiTermSynonymsPhraseQuery(true);
             List<String> own = terms(field.analyzer(), text);
-            boolean wanted = searching.matches("same( unique| shingle)?|plain stop")
+            String inEffect =
+                    text.matches(".*\\b(lamp-post|oak|a)\\b.*") ? searching : searching.replace("renamed ", "");
+            boolean wanted = inEffect.matches("same( unique| shingle)?|plain stop")
                     || own.containsAll(terms(field.searchAnalyzer(false), text));
             Map.<String, BiFunction<QueryBuilder, String, Query>>of(
                             "{'match': {'title': '%s'}}",
@@ -174,8 +191,9 @@ class RandomSynonymsTest {
                         Set<String> right = new HashSet<>(hits(index, reading.apply(lucene, text)));
                         // Lucene loses the paths that [stop] cuts, so each reading is also searched without synonyms.
                         if (searching.endsWith(" stop")) {
+                            var plain = new QueryBuilder(draw.searching(searching.replace("plain ", "")));
                             for (String words : readings(parts, true))
-                                right.addAll(hits(index, reading.apply(new QueryBuilder(field.analyzer()), words)));
+                                right.addAll(hits(index, reading.apply(plain, words)));
                         }
                         for (int n = 0; n < titles.size(); n++) {
                             if (wanted && hasInOrder(field.analyzer(), titles.get(n), text)) right.add("d" + n);
@@ -196,15 +214,23 @@ class RandomSynonymsTest {
         }
     }
 
+    /** Lucene's own query fails on a graph that has none. */
+    private static boolean hasAPath(Analyzer analyzer, String text) throws IOException {
+        try (TokenStream stream = analyzer.tokenStream("title", text)) {
+            return new GraphTokenStreamFiniteStrings(stream).getFiniteStrings().hasNext();
+        }
+    }
+
     private record Token(String term, int position) {}
 
     private static boolean hasInOrder(Analyzer analyzer, String title, String text) {
         Set<Token> held = new HashSet<>(tokens(analyzer, title));
         List<Token> wanted = tokens(analyzer, text);
-        return held.stream()
-                .mapToInt(first -> first.position() - wanted.getFirst().position())
-                .anyMatch(shift -> wanted.stream()
-                        .allMatch(token -> held.contains(new Token(token.term(), token.position() + shift))));
+        return !wanted.isEmpty()
+                && held.stream()
+                        .mapToInt(first -> first.position() - wanted.getFirst().position())
+                        .anyMatch(shift -> wanted.stream()
+                                .allMatch(token -> held.contains(new Token(token.term(), token.position() + shift))));
     }
 
     private static List<String> terms(Analyzer analyzer, String text) {
@@ -303,6 +329,10 @@ class RandomSynonymsTest {
                     titles.map(title -> json("{'title': '" + title + "'}")).toList());
         }
 
+        Analyzer searching(String filters) {
+            return ((MappedText) Objects.requireNonNull(schema(filters, filters).field("title"))).analyzer();
+        }
+
         Schema schema(String indexing, String searching) {
             String synonyms = quoted(rules.stream().map(rule -> String.join(", ", rule)));
             return Schema.of(
@@ -311,8 +341,9 @@ class RandomSynonymsTest {
                        'same': {'type': 'synonym_graph', 'lenient': true, 'synonyms': %s},
                        'other': {'type': 'synonym_graph', 'synonyms': ['new, fresh', 'wide, very broad', 'tee, top']},
                        'plain': {'type': 'synonym', 'synonyms': %<s},
-                       'broader': {'type': 'synonym', 'synonyms': ['new => new, place', 'york => york, place']},
+                       'broader': {'type': 'synonym', 'synonyms': ['new => new, place', 'york => place, york']},
                        'replaced': {'type': 'synonym', 'synonyms': ['new => old', 'flat => wide', 'tee => top']},
+                       'renamed': {'type': 'synonym', 'synonyms': ['lamp-post => lantern', 'oak => a', 'a => one']},
                        'parts': {'type': 'word_delimiter_graph', 'preserve_original': true},
                        'grams': {'type': 'ngram', 'min_gram': 2, 'max_gram': 3},
                        'stop': {'type': 'stop', 'stopwords': ['a', 'y', 'f', 't']},

@@ -97,6 +97,11 @@ record Chain(
                 traits);
     }
 
+    Chain upToLastSynonyms() {
+        int end = filters.stream().map(Filter::kind).toList().lastIndexOf(Kind.SYNONYMS) + 1;
+        return new Chain(charFilters, tokenizer, filters.subList(0, end), traits);
+    }
+
     Analyzer toAnalyzer() {
         return new Built(true);
     }
@@ -110,6 +115,10 @@ record Chain(
 
         boolean has(Trait trait) {
             return traits.contains(trait);
+        }
+
+        Chain chain() {
+            return Chain.this;
         }
 
         Analyzer unmetered() {
