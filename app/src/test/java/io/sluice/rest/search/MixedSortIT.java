@@ -184,6 +184,32 @@ class MixedSortIT {
     }
 
     @Test
+    void aNewFieldDoesNotChangeWhereThePageOfAPointInTimeStarts() {
+        for (String index : List.of("grown-a", "grown-b"))
+            CLUSTER.createIndex(
+                    index,
+                    json("{'mappings':{'properties':{'price':{'type':'float'}}}}")
+                            .toString());
+        post("/grown-a/_doc/cheap?refresh", json("{'price':3.1,'cut':0.5}")).ok();
+        post("/grown-b/_doc/dear?refresh", json("{'price':4.1}")).ok();
+        String id = post("/grown-*/_search/point_in_time?keep_alive=10m", "")
+                .ok()
+                .path("pit_id")
+                .asText();
+        post("/grown-b/_doc/later?refresh", json("{'cut':0.1}")).ok();
+
+        for (String page : List.of(
+                "'sort':'price','search_after':[3.0999999046325684]",
+                "'sort':{'price':{'unmapped_type':'float'}},'search_after':[3.0999999046325684]",
+                "'sort':{'price':{'unmapped_type':'unknown'}},'search_after':[3.0999999046325684]",
+                "'sort':[{'cut':{'unmapped_type':'long','missing':0,'order':'desc'}},'price'],'search_after':['0.5',9]")) {
+            JsonNode answer = post("/_search", json("{'pit':{'id':'" + id + "'}," + page + "}"))
+                    .ok();
+            assertThat(answer.findValuesAsText("_id")).as(page).containsExactly("dear");
+        }
+    }
+
+    @Test
     void anExtremeThatJavaScriptRoundedStillStandsForNoValue() {
         for (String path : List.of("/long,integer/_search", "/long,float/_search")) {
             assertPages(

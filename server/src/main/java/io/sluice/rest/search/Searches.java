@@ -181,7 +181,9 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                         .filter(Objects::nonNull)
                         .toList());
         return SortTypes.areMixed(request, schemas)
-                || (schemas.size() > 1 && shards.stream().anyMatch(this::holdsAnOldMapping));
+                || (schemas.size() > 1
+                        && shards.stream().anyMatch(this::holdsAnOldMapping)
+                        && SortTypes.mayHaveBeenMixed(request, schemas));
     }
 
     /** A point in time keeps its mappings, which this node may no longer know. */

@@ -42,6 +42,23 @@ final class SortTypes {
         return mixed;
     }
 
+    /** Under earlier mappings. A field never changes its type, but a key's {@code unmapped_type} may have stood in for it. */
+    static boolean mayHaveBeenMixed(SearchRequest request, List<Schema> schemas) {
+        return request.sort().stream()
+                .anyMatch(key -> schemas.stream().anyMatch(schema -> hasUnlikeStandIn(key, schema)));
+    }
+
+    private static boolean hasUnlikeStandIn(SortKey key, Schema schema) {
+        MappedField mapped = schema.field(key.field());
+        if (mapped == null || key.unmappedType() == null) return false;
+        try {
+            return !precision(mapped).equals(precision(StandIns.of(key.unmappedType())));
+        } catch (SluiceException _) {
+            // An unknown type is refused only by a shard that needs it.
+            return false;
+        }
+    }
+
     private static @Nullable MappedField field(SortKey key, Schema schema) {
         MappedField mapped = schema.field(key.field());
         return mapped != null || key.unmappedType() == null ? mapped : StandIns.of(key.unmappedType());
