@@ -12,6 +12,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -110,6 +111,24 @@ final class MemoryIT {
                 "/small/_search",
                 terms,
                 answer -> assertThat(answer.at("/hits/total/value").asInt()).isEqualTo(2));
+    }
+
+    @Test
+    void aLargeSearchThatCanNeverFitIsNotToldToComeAgain() {
+        CLUSTER.createIndex("lone", """
+                {"settings": {"number_of_replicas": 0}, "mappings": {"properties": {"k": {"type": "keyword"}}}}""");
+        CLUSTER.call("POST", "/lone/_bulk?refresh=true", bulk(500, id -> "{\"k\": " + id % 100 + "}"))
+                .ok();
+        String filter = "{\"terms\": {\"k\": " + IntStream.range(10, 26).boxed().toList() + "}}";
+        String search = IntStream.range(0, 26)
+                .mapToObj(n ->
+                        "\"a%d\": {\"filters\": {\"filters\": %s}}".formatted(n, Collections.nCopies(1_000, filter)))
+                .collect(Collectors.joining(",", "{\"size\": 0, \"aggs\": {", "}}"));
+        for (Member node : CLUSTER.launcher().nodes()) {
+            eventually(() -> assertThat(CLUSTER.callOn(node.name(), "POST", "/lone/_search", search)
+                            .status())
+                    .isEqualTo(413));
+        }
     }
 
     @Test

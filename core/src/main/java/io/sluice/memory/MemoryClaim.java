@@ -35,13 +35,26 @@ public final class MemoryClaim implements AutoCloseable {
     public synchronized void add(long more) {
         long needed = bytes + more - spareBytes;
         if (tryAdd(more, arriving ? bytes : 0)) return;
+        if (arriving || holders == 0) throw refusalOf(needed);
+        throw refusalOf(needed, bytes, budget.usedBytes());
+    }
+
+    /**
+     * The failure of work that this claim's request has started on this node. If that work found no room under a claim of its own, the
+     * two are judged as one, so its 429 may become a 413.
+     */
+    public synchronized Throwable asOwn(Throwable failure) {
+        if (!(failure instanceof NoRoom part)) return failure;
+        SluiceException together = refusalOf(part.neededBytes + bytes, part.heldBytes + bytes, part.usedBytes);
+        return together instanceof NoRoom ? failure : together;
+    }
+
+    private SluiceException refusalOf(long needed, long held, long used) {
         // A node is never quite idle, so a request that has nearly all of the budget to itself would do no better next
         // time.
-        boolean alone = !arriving
-                && holders > 0
-                && budget.usedBytes() - bytes < budget.limitBytes() / 16
-                && bytes > budget.limitBytes() / 2;
-        throw refusalOf(alone ? Long.MAX_VALUE : needed);
+        boolean alone = used - held < budget.limitBytes() / 16 && held > budget.limitBytes() / 2;
+        SluiceException refusal = refusalOf(alone ? Long.MAX_VALUE : needed);
+        return refusal.status() == 429 ? new NoRoom(refusal, needed, held, used) : refusal;
     }
 
     /**

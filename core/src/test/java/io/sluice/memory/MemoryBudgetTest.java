@@ -82,6 +82,22 @@ final class MemoryBudgetTest {
     }
 
     @Test
+    void norIsOneThatFillsItWithTwoClaims() {
+        MemoryClaim request = budget.open();
+        MemoryClaim work = budget.open();
+        request.add(3 * MB);
+        work.add(10 * MB);
+        SluiceException tooMuch = catchThrowableOfType(SluiceException.class, () -> work.add(2 * MB));
+        budget.open().add(MB);
+        SluiceException besideOthers = catchThrowableOfType(SluiceException.class, () -> work.add(MB));
+        work.close();
+
+        assertThat(tooMuch.status()).isEqualTo(429);
+        assertThat(((SluiceException) request.asOwn(tooMuch)).status()).isEqualTo(413);
+        assertThat(request.asOwn(besideOthers)).isSameAs(besideOthers);
+    }
+
+    @Test
     void workThatOutlivesItsClientStaysCounted() {
         CompletableFuture<Void> work = new CompletableFuture<>();
         MemoryClaim claim = budget.open();

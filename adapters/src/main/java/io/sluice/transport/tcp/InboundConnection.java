@@ -6,8 +6,10 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
+import io.sluice.error.Failures;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.transport.DroppedReply;
+import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.util.HashMap;
 import java.util.List;
@@ -61,8 +63,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
         if (caller == null) {
             greet(frame);
         } else if (frame.type() == Frame.Type.REQUEST) {
-            CompletableFuture<byte[]> work = run(caller, frame.call(), frame.label(), frame.body());
-            if (memory.bytes() > 0) memory.holdUntil(work);
+            CompletableFuture<?> answered = run(caller, frame.call(), frame.label(), frame.body(), memory);
+            if (memory.bytes() > 0) memory.holdUntil(answered);
         } else if (frame.type() == Frame.Type.CANCEL) {
             CompletableFuture<byte[]> work = running.remove(frame.call());
             if (work != null) work.cancel(false);
@@ -132,19 +134,22 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
         channel.close();
     }
 
-    private CompletableFuture<byte[]> run(String from, int call, String action, byte[] request) {
+    private CompletableFuture<?> run(String from, int call, String action, byte[] request, MemoryClaim memory) {
         CompletableFuture<byte[]> work = handlers.run(action, from, request);
         running.put(call, work);
-        work.whenComplete((reply, failure) -> {
+        return work.whenComplete((reply, failure) -> {
+            // A write's work may share its claim with other requests.
+            Throwable told = failure != null && wiring.lane() == Transport.Lane.SEARCH
+                    ? memory.asOwn(Failures.unwrap(failure))
+                    : failure;
             // The reply exists already, and may wait for a busy loop.
             MemoryClaim waiting = wiring.memory().open();
             if (failure == null && reply.length >= Wiring.UNCOUNTED_BYTES) waiting.force(reply.length);
             EventLoops.run(channel.eventLoop(), () -> {
                 waiting.close();
-                if (running.remove(call) != null) send(answer(call, action, reply, failure));
+                if (running.remove(call) != null) send(answer(call, action, reply, told));
             });
         });
-        return work;
     }
 
     private static Frame answer(int call, String action, byte[] reply, @Nullable Throwable failure) {

@@ -85,7 +85,7 @@ final class Attempt implements Peers.Listener {
         reply.whenComplete((said, failure) -> {
             if (result.isDone()) return;
             if (failure == null) replied(said, query, round.pace());
-            else broke(Failures.unwrap(failure), round);
+            else broke(search.memory().asOwn(Failures.unwrap(failure)), round);
         });
         if (!patient) fanOut.practise(peer, targets, query);
         return result;
