@@ -199,6 +199,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A long filter under a `terms` aggregation got a 413, which 0.2.0 answered](bugs/filter-under-terms-refused.md)
 - [A node's first write to another could be applied after it had been given up](bugs/first-call-dated-by-a-guess.md)
 - [The first segments of many wide shards filled the heap](bugs/first-segments-end-node.md)
+- [A write was dropped if its client left during a first password check](bugs/first-write-dropped-on-disconnect.md)
 - [A frozen side that had been dropped took the roll back](bugs/frozen-side-retakes-roll.md)
 - [One full replica node made primaries rewrite their shards without end](bugs/full-replica-merges-without-end.md)
 - [Four fuzzy words could not be highlighted on a wide index](bugs/fuzzy-highlight-refused.md)
@@ -229,7 +230,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A slot that was never lost got the marker of a lost one](bugs/late-marker-of-a-stored-slot.md)
 - [A late reply replaced the reason why a write was given up](bugs/late-reply-hides-reason.md)
 - [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
-- [A later item of a bulk lets an earlier bad one in (open)](bugs/later-item-admits-bad-one.md)
+- [A later item of a bulk let an earlier bad one in](bugs/later-item-admits-bad-one.md)
 - [Of two abandoned orders a few milliseconds apart, the later is dropped (open)](bugs/later-order-dropped.md)
 - [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
 - [One-word searches of all fields in a wide index ended a node](bugs/lent-dictionaries-end-node.md)
@@ -260,7 +261,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A `mapping` character filter with long rules was not metered](bugs/mapping-rules-unmetered.md)
 - [`PUT _mapping` took changes that spoil stored values](bugs/mapping-update-spoils-values.md)
 - [Rot in a file of delete markers was copied under a fresh checksum](bugs/marker-rot-kept.md)
-- [Hundreds of bad items, each mended by the next, fail their bulk (open)](bugs/mended-bad-items-stall-bulk.md)
+- [Hundreds of bad items, each mended by the next, failed their bulk](bugs/mended-bad-items-stall-bulk.md)
 - [A large merge was published that no replica had checked](bugs/merge-unchecked-after-outage.md)
 - [A multi-get of 70 KB ended a node](bugs/mget-copies-url-lists.md)
 - [On MinIO, a primary that falls silent inside a conditional PUT stalls its failover](bugs/minio-lock-stalls-failover.md)

@@ -53,6 +53,7 @@ final class Exchange {
             Set<Exchange> running) {}
 
     private enum Stage {
+        AUTHENTICATING,
         READING,
         RUNNING,
         ANSWERED
@@ -66,7 +67,7 @@ final class Exchange {
     private final MemoryClaim memory;
     private final long startNanos = System.nanoTime();
     private final Arrival arrival;
-    private Stage stage = Stage.READING;
+    private Stage stage = Stage.AUTHENTICATING;
     private String routeName = "none";
     private Presentation presentation = Presentation.PLAIN;
     private @Nullable RequestBody body;
@@ -110,11 +111,13 @@ final class Exchange {
             if (failure == null) admit(known);
             else refuse(failure);
             http.resume();
+            // What came before the client left is passed on first, and may be the whole request.
+            if (clientLeft) context.runOnContext(_ -> onClientLeft());
         }));
     }
 
     private void admit(User user) {
-        if (stage != Stage.READING) return;
+        stage = Stage.READING;
         try {
             RestRequest head = new RestRequest(
                     http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user, arrival);
