@@ -2,8 +2,12 @@ package io.sluice.rest.document;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.error.SluiceException;
+import io.sluice.write.FakeCatalog;
+import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
+import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,10 +22,23 @@ final class BulkOrderTest {
         return write;
     }
 
+    private static WriteRequest answeredByGreen(Outcome outcome) {
+        WriteRequest write = item("green");
+        write.item = WriteRouter.Item.of(new FakeCatalog(1, "{}").index(), Operations.index("x", "{}"));
+        write.outcome = outcome;
+        return write;
+    }
+
+    private static Outcome failed(int status) {
+        return new Outcome.Failed(new SluiceException(status, "some_exception", "some reason"));
+    }
+
     /** Whether each item for the alias is sent again. */
     private static List<Boolean> resent(String... names) {
-        List<WriteRequest> writes =
-                List.of(names).stream().map(BulkOrderTest::item).toList();
+        return resent(List.of(names).stream().map(BulkOrderTest::item).toList());
+    }
+
+    private static List<Boolean> resent(List<WriteRequest> writes) {
         BulkOrder order = new BulkOrder(writes);
         for (WriteRequest write : writes) {
             if (write.outcome == null) order.check(write, "green");
@@ -38,5 +55,19 @@ final class BulkOrderTest {
         assertThat(resent("shop", "audit", "shop")).containsExactly(true, true);
         assertThat(resent("green", "shop")).containsExactly(true);
         assertThat(resent("shop", "green", "shop")).containsExactly(false, false);
+    }
+
+    @Test
+    void aLaterItemThatSawTheDocumentOrMayHaveChangedItStopsOne() {
+        for (Outcome later : List.of(new Outcome.Missing(), new Outcome.Conflict(null), failed(503)))
+            assertThat(resent(List.of(item("shop"), answeredByGreen(later)))).containsExactly(false);
+        for (Outcome later : List.of(failed(400), failed(429)))
+            assertThat(resent(List.of(item("shop"), answeredByGreen(later)))).containsExactly(true);
+    }
+
+    @Test
+    void anEarlierItemThatWasLeftUnfinishedUnderTheIndexsOwnNameStopsOne() {
+        assertThat(resent(List.of(answeredByGreen(failed(429)), item("shop")))).containsExactly(false);
+        assertThat(resent(List.of(answeredByGreen(new Outcome.Missing()), item("shop")))).containsExactly(true);
     }
 }
