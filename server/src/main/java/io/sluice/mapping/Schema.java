@@ -143,6 +143,11 @@ public final class Schema {
         return fingerprint;
     }
 
+    /** Whether a new field may be mapped for one kind of value, and ignored for another. */
+    public boolean ignoresUntemplated() {
+        return !templates.isEmpty() && mappings().toString().contains("\"false_allow_templates\"");
+    }
+
     public boolean routingRequired() {
         return mappings().has("_routing");
     }

@@ -22,8 +22,7 @@ final class BulkOrder {
 
     BulkOrder(List<WriteRequest> writes) {
         for (WriteRequest write : writes) {
-            if (metDocument(write))
-                decidedLater.merge(new Document(write.index, write.id), 1, Integer::sum);
+            if (metDocument(write)) decidedLater.merge(new Document(write.index, write.id), 1, Integer::sum);
         }
     }
 
@@ -31,7 +30,8 @@ final class BulkOrder {
     void check(WriteRequest write, String index) {
         if (decidedLater.getOrDefault(new Document(index, write.id), 0) > 0)
             fail(write, index, "it could now undo a later item with its id");
-        else if (unfinished.contains(new Document(write.index, write.id)) || unfinished.contains(new Document(index, write.id)))
+        else if (unfinished.contains(new Document(write.index, write.id))
+                || unfinished.contains(new Document(index, write.id)))
             fail(write, index, "an earlier item with its id was left unfinished");
     }
 
@@ -50,7 +50,8 @@ final class BulkOrder {
     private static boolean metDocument(WriteRequest write) {
         if (!(write.outcome instanceof Outcome.Failed(SluiceException cause))) return write.outcome != null;
         return write.item != null
-                && (cause.status() >= 500 || (cause.status() == 400 && write.item.operation().action() instanceof Operation.Update));
+                && (cause.status() >= 500
+                        || (cause.status() == 400 && write.item.operation().action() instanceof Operation.Update));
     }
 
     private void fail(WriteRequest write, String index, String why) {

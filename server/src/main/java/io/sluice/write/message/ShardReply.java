@@ -12,7 +12,10 @@ import java.util.List;
 
 /** A primary's answer to one attempt at a {@link ShardRequest}. */
 public sealed interface ShardReply {
-    /** One outcome for each operation, if there were any. All that they depend on is at or before {@code maxSeqNo}. */
+    /**
+     * One outcome for each operation, if there were any. All that they depend on is at or before {@code maxSeqNo}. A batch of writes
+     * may be cut short, after at least one. The rest were not applied, and are to be sent as a new batch.
+     */
     record Done(List<Outcome> outcomes, long maxSeqNo) implements ShardReply {}
 
     record Counted(ShardStats stats) implements ShardReply {}

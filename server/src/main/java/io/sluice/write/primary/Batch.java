@@ -9,6 +9,7 @@ import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -50,6 +51,9 @@ final class Batch {
     private final IndexedAhead ahead;
     private final AtomicLong loadedBytes = new AtomicLong();
 
+    /** How many of the operations are applied; see {@link IgnoredValues}. */
+    private int length;
+
     /** The operations at the positions in {@code failed} are known to fail, since their new fields were refused. Those for which {@code memory} has no room are refused. */
     Batch(
             List<Operation> operations,
@@ -68,6 +72,7 @@ final class Batch {
         this.documents = documents;
         this.ledger = ledger;
         this.prepared = new Decision[operations.size()];
+        this.length = operations.size();
     }
 
     /**
@@ -94,7 +99,9 @@ final class Batch {
             if (decision instanceof Decision.Unsettled write)
                 needs.put(i, new Mappings.Need(write, write instanceof Decision.NeedsMapping));
         }
-        if (hasNewFields(needs) && needs.keySet().stream().anyMatch(i -> prepared[i] == null)) needs = rehearse(term);
+        if (hasNewFields(needs)
+                && (needs.keySet().stream().anyMatch(i -> prepared[i] == null)
+                        || decider.schema().ignoresUntemplated())) needs = rehearse(term);
         return hasNewFields(needs) ? needs : Map.of();
     }
 
@@ -109,31 +116,40 @@ final class Batch {
     private Map<Integer, Mappings.Need> rehearse(long term) throws IOException {
         Map<Integer, Mappings.Need> needs = new LinkedHashMap<>();
         GrowingSchema schema = new GrowingSchema(decider.schema());
+        IgnoredValues ignored = new IgnoredValues(decider.schema());
         long loadedBefore = loadedBytes.get();
         long seqNo = ledger.maxSeqNo();
         for (int i = 0; i < prepared.length; i++) {
             String id = operations.get(i).id();
             Decision decision = prepared[i] != null ? prepared[i] : decide(operations.get(i));
             if (endsBatch(decision)) break;
+            Document document;
+            boolean addsFields = false;
             if (decision instanceof Decision.Write write) {
-                latest.put(
-                        id,
-                        new Document(
-                                id, new Revision(write.version(), ++seqNo, term), write.routing(), write.source()));
+                document = new Document(
+                        id, new Revision(write.version(), seqNo + 1, term), write.routing(), write.source());
             } else if (decision instanceof Decision.Amend amend) {
                 Document old = Objects.requireNonNull(documents.find(id, true));
                 byte[] source = Amendment.edited(Objects.requireNonNull(old.source()), amend.edits());
-                latest.put(id, new Document(id, new Revision(amend.version(), ++seqNo, term), old.routing(), source));
+                document = new Document(id, new Revision(amend.version(), seqNo + 1, term), old.routing(), source);
             } else if (decision instanceof Decision.Unsettled write) {
-                boolean fits = schema.offer(write).fits();
-                needs.put(i, new Mappings.Need(write, fits));
-                if (!fits) continue;
-                latest.put(
-                        id,
-                        new Document(
-                                id, new Revision(write.version(), ++seqNo, term), write.routing(), write.source()));
+                GrowingSchema.Verdict verdict = schema.offer(write);
+                needs.put(i, new Mappings.Need(write, verdict.fits()));
+                if (!verdict.fits()) continue;
+                addsFields = verdict.addsFields();
+                document = new Document(
+                        id, new Revision(write.version(), seqNo + 1, term), write.routing(), write.source());
+            } else {
+                continue;
             }
+            if (ignored.areRefusedIn(document, schema.current())) continue;
+            seqNo++;
+            latest.put(id, document);
+            ignored.onAccepted(i, document, addsFields);
         }
+        length = ignored.writesThatGoTogether(schema.current(), length);
+        needs.keySet().removeIf(position -> position >= length);
+        Arrays.fill(prepared, length, prepared.length, null);
         latest.clear();
         loadedBytes.set(loadedBefore);
         return needs;
@@ -166,7 +182,7 @@ final class Batch {
     void apply(long term) throws IOException {
         Outcome refusal = null;
         int indexers = memory.isHeavy() ? 1 : threads;
-        for (int i = 0; i < prepared.length; i++) {
+        for (int i = 0; i < length; i++) {
             Operation operation = operations.get(i);
             if (refusal == null) ahead.from(i, prepared, ledger.maxSeqNo() + 1 + written.size(), term, indexers);
             Decision decision = prepared[i];

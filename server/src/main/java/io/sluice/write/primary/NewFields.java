@@ -132,6 +132,8 @@ final class NewFields implements Mappings.Dependents {
             case ShardReply.Done done -> {
                 List<Outcome> outcomes = new ArrayList<>(done.outcomes());
                 for (int position : added) {
+                    while (outcomes.size() <= position)
+                        outcomes.add(new Outcome.Failed(unfinished("the mapping changed under its batch")));
                     if (outcomes.get(position) instanceof Outcome.Written) continue;
                     String why = outcomes.get(position) instanceof Outcome.Failed(SluiceException cause)
                             ? cause.reason()

@@ -68,6 +68,7 @@ final class BulkOrderTest {
     @Test
     void anEarlierItemThatWasLeftUnfinishedUnderTheIndexsOwnNameStopsOne() {
         assertThat(resent(List.of(answeredByGreen(failed(429)), item("shop")))).containsExactly(false);
-        assertThat(resent(List.of(answeredByGreen(new Outcome.Missing()), item("shop")))).containsExactly(true);
+        assertThat(resent(List.of(answeredByGreen(new Outcome.Missing()), item("shop"))))
+                .containsExactly(true);
     }
 }

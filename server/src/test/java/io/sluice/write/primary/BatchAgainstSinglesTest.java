@@ -39,6 +39,8 @@ class BatchAgainstSinglesTest {
             "{'numeric_detection':true}",
             "{'dynamic_templates':[{'t':{'match_mapping_type':'string','match':'a*','mapping':{'type':'keyword','copy_to':'to_{name}'}}}]}",
             "{'dynamic':'strict_allow_templates','dynamic_templates':[{'t':{'match_mapping_type':'string','mapping':{'type':'keyword'}}}]}");
+    private static final String NUMBERS_ONLY =
+            "{'dynamic':'false_allow_templates','dynamic_templates':[{'t':{'match_mapping_type':'long','mapping':{'type':'long'}}}]}";
     private static final List<String> VALUES = List.of(
             "1",
             "2",
@@ -143,6 +145,24 @@ class BatchAgainstSinglesTest {
         compareDocuments();
     }
 
+    @Test
+    void aLaterFieldDoesNotRefuseAValueThatWasIgnored() {
+        useMappings(NUMBERS_ONLY);
+        assertThat(compare(List.of(
+                        index("a", "{'size':'large'}"), index("b", "{'size':1}"), index("c", "{'size':'large'}"))))
+                .containsExactly("CREATED v1 s0 t1", "CREATED v1 s1 t1", "failed 400");
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRandomBatchKeepsTheValuesThatNoTemplateTakes(int seed) throws IOException {
+        useMappings(NUMBERS_ONLY);
+        Random random = new Random(seed);
+        for (int n = 0; n < BATCHES; n++) compare(randomBatch(random, n, singly.primary.maxSeqNo() + 3));
+        together.failOver();
+        compareDocuments();
+    }
+
     private static IndexMetadata extended(IndexMetadata index, ObjectNode addition) {
         return index.withMappings(
                 Schema.of(index.settings(), index.mappings()).merge(addition).mappings());
@@ -161,7 +181,11 @@ class BatchAgainstSinglesTest {
     private List<String> compare(List<Operation> batch) {
         List<String> expected =
                 batch.stream().map(write -> singly.write(write).getFirst()).toList();
-        assertThat(together.write(batch.toArray(Operation[]::new))).isEqualTo(expected);
+        List<String> outcomes = new ArrayList<>();
+        // As a router does, with a reply that covers only the first writes.
+        while (outcomes.size() < batch.size())
+            outcomes.addAll(together.write(batch.stream().skip(outcomes.size()).toArray(Operation[]::new)));
+        assertThat(outcomes).isEqualTo(expected);
         assertThat(together.catalog.index().mappings())
                 .isEqualTo(singly.catalog.index().mappings());
         compareDocuments();
