@@ -158,6 +158,17 @@ final class Controller implements Prober.Listener {
     }
 
     @Override
+    public Registration self() {
+        return agent.self();
+    }
+
+    @Override
+    public long listedIncarnation(String node) {
+        Registration listed = lastRegistered.get(node);
+        return listed == null ? 0 : listed.incarnation();
+    }
+
+    @Override
     public long epoch() {
         return campaign.epoch();
     }

@@ -2,11 +2,13 @@ package io.sluice.control;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.cluster.Registration;
 import java.util.List;
 
 /**
  * The controller's call to a node.
  *
+ * @param listedIncarnation the process that the caller's coordinator last listed under the node's name, or 0
  * @param epoch the caller's, which it may not have published a layout in yet
  * @param inOffice whether the caller is at work as the controller, and not campaigning or cut off
  * @param unrivalled whether no other controller can be at work: this one has the coordinator's backing, and those that it does not
@@ -18,6 +20,8 @@ import java.util.List;
  * @param deltas encoded {@link io.sluice.cluster.LayoutDelta}s, oldest first, so that each is encoded once for all nodes
  */
 record Probe(
+        Registration caller,
+        long listedIncarnation,
         long epoch,
         boolean inOffice,
         boolean unrivalled,
@@ -29,6 +33,8 @@ record Probe(
     static Probe fromBytes(byte[] bytes) {
         Decoder in = new Decoder(bytes);
         return new Probe(
+                Registration.readFrom(in),
+                in.fixedLong(),
                 in.number(),
                 in.flag(),
                 in.flag(),
@@ -40,7 +46,9 @@ record Probe(
     }
 
     byte[] toBytes() {
-        return new Encoder()
+        Encoder out = new Encoder();
+        caller.writeTo(out);
+        return out.fixedLong(listedIncarnation)
                 .number(epoch)
                 .flag(inOffice)
                 .flag(unrivalled)
@@ -48,7 +56,7 @@ record Probe(
                 .flag(displaced)
                 .number(knownReport)
                 .fixedLong(Double.doubleToLongBits(requestShare))
-                .list(deltas, (delta, out) -> out.bytes(delta))
+                .list(deltas, (delta, _) -> out.bytes(delta))
                 .toBytes();
     }
 }

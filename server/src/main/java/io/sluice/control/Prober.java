@@ -2,6 +2,7 @@ package io.sluice.control;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
+import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
 import io.sluice.error.Failures;
 import io.sluice.transport.AddressBook;
@@ -37,6 +38,11 @@ final class Prober {
         void onReport(Report report, @Nullable Report previous);
 
         void onRefusal();
+
+        Registration self();
+
+        /** See {@link Probe#listedIncarnation}. */
+        long listedIncarnation(String node);
 
         long epoch();
 
@@ -207,6 +213,8 @@ final class Prober {
                         peer.name,
                         Actions.PROBE,
                         new Probe(
+                                        listener.self(),
+                                        listener.listedIncarnation(peer.name),
                                         listener.epoch(),
                                         listener.isInOffice(),
                                         listener.isUnrivalled(),

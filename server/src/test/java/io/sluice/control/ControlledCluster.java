@@ -69,6 +69,9 @@ final class ControlledCluster implements AutoCloseable {
     /** Those that have been told that they took their name from another process. */
     final Set<String> displacers = ConcurrentHashMap.newKeySet();
 
+    /** Those that find no controller's process in their bucket. */
+    final Set<String> findNoCaller = ConcurrentHashMap.newKeySet();
+
     /** For the controllers that are still to be elected. */
     Duration replaceAfter = Duration.ofMinutes(10);
 
@@ -156,7 +159,18 @@ final class ControlledCluster implements AutoCloseable {
     }
 
     void announce(long epoch, List<String> reached) {
-        byte[] probe = new Probe(epoch, false, false, false, false, 0, 0, List.of()).toBytes();
+        byte[] probe = new Probe(
+                        new Registration("departed", "", "", "departed:1", 1),
+                        0,
+                        epoch,
+                        false,
+                        false,
+                        false,
+                        false,
+                        0,
+                        0,
+                        List.of())
+                .toBytes();
         for (String node : reached) nodes.get(node).answer("departed", Actions.PROBE, probe, new CompletableFuture<>());
     }
 
@@ -260,6 +274,11 @@ final class ControlledCluster implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<Boolean> sharesBucketWith(Registration process) {
+            return CompletableFuture.completedFuture(!findNoCaller.contains(self.name()));
+        }
+
+        @Override
         public long droppedInEpoch() {
             return droppedIn.getOrDefault(self.name(), 0L);
         }
@@ -336,7 +355,8 @@ final class ControlledCluster implements AutoCloseable {
             if (killed || paused) return;
             CompletableFuture<byte[]> answer = handlers.get(action.name()).handle(from, request);
             // An agent answers on its own thread, which must not run beside the test's.
-            if (!action.equals(Actions.MOVE) && !action.equals(Actions.DRAIN)) answer.join();
+            if (!action.equals(Actions.MOVE) && !action.equals(Actions.DRAIN))
+                answer.handle((_, _) -> true).join();
             answer.whenComplete((bytes, failure) -> {
                 if (failure == null) reply.complete(bytes);
                 else reply.completeExceptionally(failure);

@@ -1,0 +1,15 @@
+# A node that moved to another cluster joined the two
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A node was drained, stopped, wiped and started in another cluster, with its old name and address. Both clusters then listed all the nodes of both, and their controllers kept outranking each other. If the other bucket was a copy of the first, the test for a second site stopped the original's writes.
+
+**Cause.** A controller probes absent members, and a node obeyed any controller that called it by its name. Absent members were also sent changes of the catalog, which a node on a copy of the bucket took for its own, deletions included.
+
+**Fix.** A node answers a probe only if the caller's coordinator lists its process, its layout has had the caller's name and address, or the roll in its bucket has the caller's process (`Strangers`). An absent member is told only to read its catalog. Checking the cluster's uuid in the greeting was rejected, since a copy has the same.
+
+**What remains**, from reading the code. A copy of a running cluster's bucket has that cluster's roll, until its own first controller replaces it. A node that is moved to a copy without a drain still gets hints from its old writers, which name checkpoints that its bucket lacks.
+
+**Cost.** A probe names its sender. A node that joins without the coordinator reads the roll first, and waits until that has its controller. An absent node reads the catalog for each change.
+
+**Test.** `MovedNodeTest`, `RollCallTest.aCallerIsOfThisClusterOnlyIfTheRollHasItsVeryProcess`, `BucketCatalogTest.anAbsentNodeThatHasMovedToACopyOfTheBucketTakesNoChangeOfTheOriginal`.
