@@ -94,14 +94,14 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
             List<RawJson> elements = new ArrayList<>();
             for (RawJson element : value.elements()) {
                 RawJson rest = kept(element, prefix, included);
-                if (rest != null && !isEmpty(rest)) elements.add(rest);
+                // As in OpenSearch, an element goes with its last member. One that was written empty holds a place.
+                if (rest != null && (!isEmpty(rest) || isEmpty(element))) elements.add(rest);
             }
             return included || !elements.isEmpty() ? RawJson.array(elements) : null;
         }
         return included ? value : null;
     }
 
-    /** As in OpenSearch, an array that is filtered keeps no empty object or array. */
     private static boolean isEmpty(RawJson value) {
         return value.isObject()
                 ? value.members().isEmpty()

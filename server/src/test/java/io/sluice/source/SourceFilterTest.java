@@ -38,6 +38,17 @@ class SourceFilterTest {
         assertThat(new String(kept, StandardCharsets.UTF_8)).isEqualTo(expected.replace('\'', '"'));
     }
 
+    @Test
+    void anExclusionLeavesElementsThatWereWrittenEmpty() {
+        byte[] source = "{\"days\":[[9],[],{},{\"a_x\":1}],\"b_x\":2}".getBytes(StandardCharsets.UTF_8);
+        assertThat(new SourceFilter(true, List.of(), List.of("*_x")).apply(source))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("{\"days\":[[9],[],{}]}");
+        assertThat(new SourceFilter(true, List.of("*.a_x"), List.of()).apply(source))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("{\"days\":[{\"a_x\":1}]}");
+    }
+
     /** A pattern with a star that matches nothing forces the general path, which parses the source. */
     @Test
     void plainNamesKeepWhatParsingKeeps() {
