@@ -6,6 +6,7 @@ import static io.sluice.search.SearchRig.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.index.IndexResources;
 import io.sluice.transport.UnreachableException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scrolls and points in time whose pages are lost, whose mapping changes, or whose home is paused. */
 class FixedViewTest {
@@ -61,6 +64,17 @@ class FixedViewTest {
         assertThat(ids(fourth)).containsExactly("6");
         assertFails(after(second), 404, "has been used already");
         assertThat(after(after(fourth)).at("/hits/hits")).hasToString("[]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"asc, 0, 2", "desc, 2, 0"})
+    void aPageMayEndOnTheNumberThatJavaScriptWritesForTheLargestLong(String order, String before, String next, @TempDir Path root) throws IOException {
+        rig.close();
+        rig = new SearchRig(root, 2, 2, new IndexResources(), "{\"properties\":{\"serial\":{\"type\":\"unsigned_long\"}}}");
+        rig.load("{'serial':9223372036854775999}", "{'serial':9223372036854776000}", "{'serial':9223372036854776001}");
+        JsonNode first = rig.node("client").search("scroll=1m", "{'size':2,'sort':{'serial':'" + order + "'}}");
+        assertThat(ids(first)).containsExactly(before, "1");
+        assertThat(ids(after(first))).containsExactly(next);
     }
 
     @Test

@@ -52,8 +52,12 @@ final class SearchRig implements Closeable {
     }
 
     SearchRig(Path root, int shardCount, int groups, IndexResources resources) throws IOException {
+        this(root, shardCount, groups, resources, MAPPINGS);
+    }
+
+    SearchRig(Path root, int shardCount, int groups, IndexResources resources, String mappings) throws IOException {
         this.resources = resources;
-        catalog = new FakeCatalog(shardCount, MAPPINGS);
+        catalog = new FakeCatalog(shardCount, mappings);
         schema = Schema.of(catalog.index().settings(), catalog.index().mappings());
         for (int i = 0; i < shardCount; i++) {
             shards.add(new RigShard(root.resolve("shard" + i), resources, schema));

@@ -39,14 +39,14 @@ final class PageEnd {
     /** Positive if the last of the values had to be rounded to one that sorts later, negative if earlier. */
     private int rounding;
 
-    /** From a scroll's last hit. */
+    /** From a scroll's last hit, which no client has rounded. */
     PageEnd(List<SortColumn> sort, Hit last) {
         this(
                 sort,
                 last.sortValues().stream()
                         .<JsonNode>map(Json.MAPPER::valueToTree)
                         .toList(),
-                true);
+                true, PageEnd::number);
     }
 
     /**
@@ -56,12 +56,16 @@ final class PageEnd {
      *     too many digits for a {@code float} does
      */
     PageEnd(List<SortColumn> sort, List<JsonNode> given, boolean literal) {
+        this(sort, given, literal, PageEnd::clientsNumber);
+    }
+
+    private PageEnd(List<SortColumn> sort, List<JsonNode> given, boolean literal, Function<String, @Nullable Number> reader) {
         this.sort = sort;
         for (int i = 0; i < sort.size() && isExact(); i++) {
             SortColumn column = sort.get(i);
             JsonNode value = given.get(i);
             Function<Number, Object> nearest = column.nearest();
-            Number number = nearest == null ? null : number(value);
+            Number number = nearest == null ? null : reader.apply(value.asText());
             if (nearest == null || number == null || !(literal || dropsFraction(column, value))) {
                 values.add(column.parse(value));
             } else {
@@ -77,10 +81,13 @@ final class PageEnd {
                 && column.show(column.parse(value)) instanceof Long;
     }
 
-    /** Some clients keep sort values as strings. */
-    private static @Nullable Number number(JsonNode value) {
-        String text = value.asText();
+    private static @Nullable Number clientsNumber(String text) {
         if (ROUNDED_EXTREME.matcher(text).matches()) return (long) Double.parseDouble(text);
+        return number(text);
+    }
+
+    /** Some clients keep sort values as strings. */
+    private static @Nullable Number number(String text) {
         if (WHOLE.matcher(text).matches()) return new BigInteger(text);
         return FRACTIONAL.matcher(text).matches() ? Double.valueOf(text) : null;
     }
