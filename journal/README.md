@@ -183,6 +183,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A point in time that had ended stopped cleanup for its whole keep-alive](bugs/ended-view-stops-cleanup.md)
 - [A query of only exclusions matched nothing when two of them were equal](bugs/equal-exclusions-match-nothing.md)
 - [A request that got 500s and 503s in turn never counted as failing](bugs/errors-amid-refusals-unseen.md)
+- [An exclusion dropped empty elements that it did not touch](bugs/exclusion-drops-empty-elements.md)
 - [An expelled node took its name back while it stopped](bugs/expelled-node-registers-again.md)
 - [An expired delete marker can return after a failover](bugs/expired-marker-returns.md)
 - [One accepted document failed the export of its index](bugs/export-deep-document.md)
@@ -231,7 +232,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A late reply replaced the reason why a write was given up](bugs/late-reply-hides-reason.md)
 - [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
 - [A later item of a bulk let an earlier bad one in](bugs/later-item-admits-bad-one.md)
-- [Of two abandoned orders a few milliseconds apart, the later is dropped (open)](bugs/later-order-dropped.md)
+- [Of two abandoned orders a few milliseconds apart, the later was dropped](bugs/later-order-dropped.md)
 - [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
 - [One-word searches of all fields in a wide index ended a node](bugs/lent-dictionaries-end-node.md)
 - [`load` doubled, overwrote or revived an item after it had skipped a line for its id](bugs/load-after-a-skipped-line.md)
@@ -257,7 +258,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A store that lost a log's last slots lost their writes in silence](bugs/lost-last-slot.md)
 - [Under a cap far below the need, replicas refuse searches (partly open)](bugs/low-cap-refuses.md)
 - [One call with 30,000 alias actions held up every new field](bugs/many-aliases.md)
-- [Creating 1,000 shards got a healthy writer deposed (partly open)](bugs/many-shards-deposed-a-writer.md)
+- [Creating 1,000 shards got a healthy writer deposed](bugs/many-shards-deposed-a-writer.md)
 - [A `mapping` character filter with long rules was not metered](bugs/mapping-rules-unmetered.md)
 - [`PUT _mapping` took changes that spoil stored values](bugs/mapping-update-spoils-values.md)
 - [Rot in a file of delete markers was copied under a fresh checksum](bugs/marker-rot-kept.md)
@@ -266,14 +267,17 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A multi-get of 70 KB ended a node](bugs/mget-copies-url-lists.md)
 - [On MinIO, a primary that falls silent inside a conditional PUT stalls its failover](bugs/minio-lock-stalls-failover.md)
 - [After MinIO restarted, cleanup never found an unfinished upload](bugs/minio-restart-hides-uploads.md)
+- [The changelog misstated how a sort's `missing` date is read](bugs/missing-date-change-unlisted.md)
 - [A log slot that had vanished read as the log's end](bugs/missing-log-slot.md)
 - [A lost owner record started the shard again, empty](bugs/missing-owner-empties-shard.md)
 - [A moving copy was dropped as soon as its replacement died](bugs/move-dropped-the-old-copy.md)
+- [A planned move turned an item's 4xx into a 503](bugs/move-turns-refusal-into-503.md)
 - [A planned move held writes while the shard flushed](bugs/move-waited-for-a-flush.md)
 - [One bad value failed a whole `_msearch`](bugs/msearch-fails-whole.md)
 - [The high-level Java client's `_msearch` in a point in time was refused](bugs/msearch-point-in-time-refused.md)
 - [A process that got its name back did not wait out its twin](bugs/name-taken-back-skips-wait.md)
 - [`terms` and `cardinality` merged -0.0 with 0.0](bugs/negative-zero.md)
+- [A new field changed where the page of a point in time started](bugs/new-field-moves-page.md)
 - [A cut-off node left a new index out of a pattern](bugs/new-index-missed-by-pattern.md)
 - [An answer that could never fit got a 500 or a 429](bugs/no-room-wrong-status.md)
 - [The high-level Java client could not use `flags` of `simple_query_string`](bugs/numeric-flags-refused.md)
@@ -289,12 +293,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One node without the coordinator kept the restarted majority from starting](bugs/one-node-blocks-restart.md)
 - [One throttled replica all but stopped its writer](bugs/one-replica-stalls-writer.md)
 - [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
-- [An order is dropped if its client disconnects while the controller changes (open)](bugs/order-dropped-in-election.md)
+- [An order was dropped if its client disconnected while the controller changed](bugs/order-dropped-in-election.md)
 - [A drain whose client disconnected was dropped](bugs/order-dropped-on-disconnect.md)
 - [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)
 - [Moves and drains were forgotten in a restart of the whole cluster](bugs/orders-forgotten-in-a-restart.md)
 - [A search that can never fit is told to try again](bugs/oversized-search-told-to-retry.md)
+- [A text searched as it was indexed lowered `minimum_should_match`](bugs/own-phrase-lowers-minimum.md)
 - [A phrase that was found as it was indexed had no highlight](bugs/own-words-hit-not-highlighted.md)
+- [A text missed itself if `stop`, `unique` or `shingle` followed the synonyms](bugs/own-words-lost-after-synonyms.md)
 - [One word met a `minimum_should_match` of 2](bugs/own-words-meet-any-minimum.md)
 - [Searching a text as it was indexed used up clauses](bugs/own-words-use-up-clauses.md)
 - [Searching a text "as it was indexed" gave wrong hits](bugs/own-words-wrong-hits.md)
@@ -347,6 +353,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A chain of token filters ended a node, or never ended](bugs/runaway-analysis.md)
 - [A long scroll had too many ids to clear it with](bugs/scroll-ids-without-end.md)
 - [A scroll ended early or repeated hits when its mapping changed](bugs/scroll-new-mapping.md)
+- [A scroll repeated or skipped hits at one `unsigned_long`](bugs/scroll-rounds-unsigned.md)
 - [A scroll whose second page was lost got a 404 when it asked again](bugs/scroll-second-page.md)
 - [A scroll skipped a page when a request was sent again](bugs/scroll-skips-page.md)
 - [One search ended each node that had a copy](bugs/search-ends-every-copy.md)
@@ -395,6 +402,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One key that got 503 SlowDown stopped every other index](bugs/throttled-key-stops-node.md)
 - [Connections with thousands of tiny headers ended a node](bugs/tiny-headers-end-node.md)
 - [Searches that waited for a token starved replication](bugs/token-waits-stall-node.md)
+- [`truncate` cut regular expressions short](bugs/truncate-cuts-regexp.md)
 - [A replaced process could use the old catalog after a change was acknowledged](bugs/twin-missed-a-change.md)
 - [A replaced process answered without a refreshed write](bugs/twin-missed-a-refresh.md)
 - [A second cluster started on a bucket in use](bugs/two-clusters-one-bucket.md)

@@ -201,7 +201,7 @@ final class QueryString extends QueryParser {
         return matcher.each(
                 fields(name),
                 tieBreaker,
-                field -> Regexps.compile(field, matcher.normalize(field, pattern), RegExp.ALL, false));
+                field -> Regexps.compile(field, matcher.normalizeRegexp(field, pattern), RegExp.ALL, false));
     }
 
     @Override

@@ -29,7 +29,7 @@ public final class Regexps {
 
     static Query compile(MappedField field, String pattern, int syntax, boolean ignoreCase) {
         MappedTerms terms = Patterns.terms(field, "regexp");
-        String normalized = terms.term(pattern).utf8ToString();
+        String normalized = terms.regexp(pattern);
         int matching = ignoreCase ? RegExp.CASE_INSENSITIVE : 0;
         parse(normalized, syntax);
         return new RegexpQuery(

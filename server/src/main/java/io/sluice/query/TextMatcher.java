@@ -123,6 +123,10 @@ record TextMatcher(
         return analyzer(field, false).normalize(field.name(), text).utf8ToString();
     }
 
+    String normalizeRegexp(MappedField field, String pattern) {
+        return Analyzers.normalizeRegexp(analyzer(field, false), field.name(), pattern);
+    }
+
     /** For the patterns in which, as in OpenSearch, the query's analyzer does not touch a keyword. */
     TextMatcher sparingKeywords() {
         return new TextMatcher(scope, analyzer, false, operator, lenient, synonymPhrases, fuzziness, maxExpansions);

@@ -220,6 +220,20 @@ class QueryCompilerTest {
                 .hasSize(hits);
     }
 
+    @ParameterizedTest
+    @CsvSource({"short:/S.*u[0-9]+x/, 1", "short:/sku[12]+y/, 0", "short:/other|sku1/, 1", "code:/other|SKU1/, 1"})
+    void aRegularExpressionIsNotTruncated(String text, int hits) throws IOException {
+        Schema schema = Schema.of(json("""
+                {'analysis': {'filter': {'five': {'type': 'truncate', 'length': 5}},
+                 'analyzer': {'short': {'tokenizer': 'standard', 'filter': ['five', 'lowercase']}},
+                 'normalizer': {'code': {'filter': ['lowercase', 'five']}}}}"""), json("""
+                {'properties': {'short': {'type': 'text', 'analyzer': 'short', 'copy_to': 'code'},
+                 'code': {'type': 'keyword', 'normalizer': 'code'}}}"""));
+        var index = new MemoryIndex(schema, List.of(json("{'short': 'sku1'}"), json("{'short': 'sku2x'}")));
+        assertThat(index.search(json("{'query_string': {'query': '" + text + "'}}")))
+                .hasSize(hits);
+    }
+
     @Test
     void oversizedQueriesAreRefused() {
         assertThatThrownBy(() -> INDEX.compile(json("{'match': {'title': '" + "a ".repeat(1025) + "'}}")))

@@ -68,9 +68,11 @@ class FixedViewTest {
 
     @ParameterizedTest
     @CsvSource({"asc, 0, 2", "desc, 2, 0"})
-    void aPageMayEndOnTheNumberThatJavaScriptWritesForTheLargestLong(String order, String before, String next, @TempDir Path root) throws IOException {
+    void aPageMayEndOnTheNumberThatJavaScriptWritesForTheLargestLong(
+            String order, String before, String next, @TempDir Path root) throws IOException {
         rig.close();
-        rig = new SearchRig(root, 2, 2, new IndexResources(), "{\"properties\":{\"serial\":{\"type\":\"unsigned_long\"}}}");
+        rig = new SearchRig(
+                root, 2, 2, new IndexResources(), "{\"properties\":{\"serial\":{\"type\":\"unsigned_long\"}}}");
         rig.load("{'serial':9223372036854775999}", "{'serial':9223372036854776000}", "{'serial':9223372036854776001}");
         JsonNode first = rig.node("client").search("scroll=1m", "{'size':2,'sort':{'serial':'" + order + "'}}");
         assertThat(ids(first)).containsExactly(before, "1");

@@ -4,6 +4,7 @@ import java.io.Reader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -88,12 +89,18 @@ record Chain(
     }
 
     Chain withoutSynonyms() {
+        return without(filter -> filter.kind() == Kind.SYNONYMS);
+    }
+
+    Chain withoutTruncation() {
+        return without(filter -> filter.traits().contains(Trait.TRUNCATES));
+    }
+
+    private Chain without(Predicate<Filter> unwanted) {
         return new Chain(
                 charFilters,
                 tokenizer,
-                filters.stream()
-                        .filter(filter -> filter.kind() != Kind.SYNONYMS)
-                        .toList(),
+                filters.stream().filter(unwanted.negate()).toList(),
                 traits);
     }
 

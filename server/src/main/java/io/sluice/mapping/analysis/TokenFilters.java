@@ -97,7 +97,7 @@ final class TokenFilters {
             }
             case "truncate" -> {
                 int length = options.integer("length", 10, 1, Integer.MAX_VALUE);
-                yield normalizing(in -> new TruncateTokenFilter(in, length));
+                yield normalizing(in -> new TruncateTokenFilter(in, length)).with(Trait.TRUNCATES);
             }
             case "edge_ngram" -> grams(Grams.ofEdges(options), options, EdgeNGramTokenFilter::new);
             case "ngram" -> grams(Grams.of(options, maxNgramDiff), options, NGramTokenFilter::new);

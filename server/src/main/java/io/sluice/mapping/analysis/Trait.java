@@ -30,6 +30,8 @@ public enum Trait {
     TANGLES_PATHS,
     /** It may move the rest of a token for each character that it changes. */
     SHIFTS,
+    /** It cuts off the end of a long token. */
+    TRUNCATES,
     /** It remembers every token that it lets through. */
     KEEPS_TOKENS;
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Analyzers;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.analysis.Analyzer;
@@ -57,6 +58,11 @@ public final class MappedKeyword extends MappedTerms {
     @Override
     public BytesRef term(String value) {
         return normalizer == null ? new BytesRef(value) : normalizer.normalize(name(), value);
+    }
+
+    @Override
+    public String regexp(String pattern) {
+        return normalizer == null ? super.regexp(pattern) : Analyzers.normalizeRegexp(normalizer, name(), pattern);
     }
 
     @Override

@@ -33,6 +33,11 @@ public abstract class MappedTerms extends MappedField {
         return new BytesRef(value);
     }
 
+    /** The regular expression that a term-level query runs. */
+    public String regexp(String pattern) {
+        return term(pattern).utf8ToString();
+    }
+
     /** How a query over many terms must run here: on the index, or on doc values if there is none. */
     public final MultiTermQuery.RewriteMethod rewriteMethod() {
         requireSearchable();

@@ -46,7 +46,8 @@ final class PageEnd {
                 last.sortValues().stream()
                         .<JsonNode>map(Json.MAPPER::valueToTree)
                         .toList(),
-                true, PageEnd::number);
+                true,
+                PageEnd::number);
     }
 
     /**
@@ -59,7 +60,8 @@ final class PageEnd {
         this(sort, given, literal, PageEnd::clientsNumber);
     }
 
-    private PageEnd(List<SortColumn> sort, List<JsonNode> given, boolean literal, Function<String, @Nullable Number> reader) {
+    private PageEnd(
+            List<SortColumn> sort, List<JsonNode> given, boolean literal, Function<String, @Nullable Number> reader) {
         this.sort = sort;
         for (int i = 0; i < sort.size() && isExact(); i++) {
             SortColumn column = sort.get(i);
