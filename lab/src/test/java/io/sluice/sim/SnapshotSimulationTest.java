@@ -6,14 +6,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.LongStream;
 import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code -Dsim.first=S -Dsim.count=N} runs N schedules from seed S, on all cores. */
 final class SnapshotSimulationTest {
-    private static final long FIRST = Long.getLong("sim.first", 0);
     private static final long COUNT = Long.getLong("sim.count", 12);
 
     @TempDir
@@ -22,10 +20,7 @@ final class SnapshotSimulationTest {
     @Test
     void pinsHoldUnderFaultsAndAreFreedAfterwards() {
         Queue<String> failures = new ConcurrentLinkedQueue<>();
-        int restores = LongStream.range(FIRST, FIRST + COUNT)
-                .parallel()
-                .mapToInt(seed -> run(seed, failures))
-                .sum();
+        int restores = Seeds.of(COUNT).mapToInt(seed -> run(seed, failures)).sum();
         System.out.println(COUNT + " schedules checked " + restores + " restored indices");
         assertThat(failures.stream().limit(6))
                 .as("%d of %d schedules", failures.size(), COUNT)

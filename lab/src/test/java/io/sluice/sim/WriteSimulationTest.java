@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.LongStream;
 import org.apache.lucene.util.IOUtils;
 import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** {@code -Dsim.first=S -Dsim.count=N} runs N schedules from seed S, on all cores. */
 final class WriteSimulationTest {
-    private static final long FIRST = Long.getLong("sim.first", 0);
     private static final long COUNT = Long.getLong("sim.count", 24);
     private static final int FAILURES_SHOWN = 8;
 
@@ -27,8 +25,7 @@ final class WriteSimulationTest {
     @Test
     void writesAndTheCatalogKeepTheirPromisesUnderFaults() {
         Map<String, Long> judged = new ConcurrentSkipListMap<>();
-        List<String> failures = LongStream.range(FIRST, FIRST + COUNT)
-                .parallel()
+        List<String> failures = Seeds.of(COUNT)
                 .mapToObj(seed -> failureOf(seed, judged))
                 .flatMap(Optional::stream)
                 .toList();
@@ -43,7 +40,9 @@ final class WriteSimulationTest {
 
     @Test
     void aSeedReplaysExactly() throws IOException {
-        assertThat(steps(FIRST, "first")).isEqualTo(steps(FIRST, "again")).isNotEqualTo(steps(FIRST + 1, "other"));
+        assertThat(steps(Seeds.FIRST, "first"))
+                .isEqualTo(steps(Seeds.FIRST, "again"))
+                .isNotEqualTo(steps(Seeds.FIRST + 1, "other"));
     }
 
     private long steps(long seed, String folder) throws IOException {
