@@ -232,6 +232,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A late reply replaced the reason why a write was given up](bugs/late-reply-hides-reason.md)
 - [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
 - [A later item of a bulk let an earlier bad one in](bugs/later-item-admits-bad-one.md)
+- [A later item of a bulk made an earlier good one fail](bugs/later-item-refuses-good-one.md)
 - [Of two abandoned orders a few milliseconds apart, the later was dropped](bugs/later-order-dropped.md)
 - [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
 - [One-word searches of all fields in a wide index ended a node](bugs/lent-dictionaries-end-node.md)
@@ -273,6 +274,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A moving copy was dropped as soon as its replacement died](bugs/move-dropped-the-old-copy.md)
 - [A planned move turned an item's 4xx into a 503](bugs/move-turns-refusal-into-503.md)
 - [A planned move held writes while the shard flushed](bugs/move-waited-for-a-flush.md)
+- [A node that moved to another cluster joined the two](bugs/moved-node-joins-two-clusters.md)
 - [One bad value failed a whole `_msearch`](bugs/msearch-fails-whole.md)
 - [The high-level Java client's `_msearch` in a point in time was refused](bugs/msearch-point-in-time-refused.md)
 - [A process that got its name back did not wait out its twin](bugs/name-taken-back-skips-wait.md)
@@ -327,6 +329,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A long quoted text on a wide index got a 413](bugs/quoted-text-refused.md)
 - [A second outage of the store stopped searches early](bugs/read-dated-from-first-try.md)
 - [A read-only index took any settings that came with its block](bugs/read-only-took-settings.md)
+- [An item that followed its alias landed after later items of its id](bugs/redirected-item-overtaken.md)
 - [A refresh waited 10 s for a node that had stopped as planned](bugs/refresh-waits-for-stopped-node.md)
 - [A repeated alias swap was acknowledged without its barrier](bugs/repeated-swap-skips-barrier.md)
 - [`*,*,…` in an `_msearch` header took memory without bound](bugs/repeated-wildcards.md)
