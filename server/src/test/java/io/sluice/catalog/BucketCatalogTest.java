@@ -64,6 +64,26 @@ final class BucketCatalogTest {
         assertThat(stored.version()).isEqualTo(NODES * CHANGES);
     }
 
+    @Test
+    void aChangeIsNotSentToAStoreThatFailsTheTestOfItsConditions() {
+        World world = new World(1);
+        SimFibers fibers = new SimFibers(world);
+        SimStore store = new SimStore(world, objects, fibers, faults);
+        Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
+        CompletableFuture<BucketCatalog> opened = fibers.supply(() -> new BucketCatalog(fibers, bucket));
+        assertThat(world.runUntil(opened::isDone, 60_000)).isTrue();
+        bucket.testConditionsBy(() -> {
+            fibers.sleep(400);
+            bucket.health().condemn("not atomic");
+        });
+
+        CompletableFuture<?> change = fibers.run(() -> opened.join().update(append(new ShardId("a", 0))));
+        world.runFor(10_000);
+        assertThat(bucket.health().unsafe()).isNotNull();
+        assertThat(change).isNotDone();
+        assertThat(read(world, objects).deleted()).isEmpty();
+    }
+
     /** Or an outage that follows another would find the catalog already old. */
     @Test
     void aReadIsDatedFromTheTryThatWasAnswered() {

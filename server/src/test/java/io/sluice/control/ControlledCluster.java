@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -355,12 +356,20 @@ final class ControlledCluster implements AutoCloseable {
             if (killed || paused) return;
             CompletableFuture<byte[]> answer = handlers.get(action.name()).handle(from, request);
             // An agent answers on its own thread, which must not run beside the test's.
-            if (!action.equals(Actions.MOVE) && !action.equals(Actions.DRAIN))
-                answer.handle((_, _) -> true).join();
+            if (!action.equals(Actions.MOVE) && !action.equals(Actions.DRAIN)) awaitAgent(answer);
             answer.whenComplete((bytes, failure) -> {
                 if (failure == null) reply.complete(bytes);
                 else reply.completeExceptionally(failure);
             });
+        }
+
+        /** Any failure but the refusal of a stranger fails the test. */
+        private void awaitAgent(CompletableFuture<byte[]> answer) {
+            try {
+                answer.join();
+            } catch (CompletionException e) {
+                if (!findNoCaller.contains(self.name()) || !(e.getCause() instanceof UnreachableException)) throw e;
+            }
         }
 
         /** The controller's thread. */

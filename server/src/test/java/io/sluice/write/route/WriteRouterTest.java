@@ -51,6 +51,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -428,6 +429,25 @@ class WriteRouterTest {
         healed.complete(null);
 
         assertThat(chosen(reply)).containsExactly(0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aWriteRightAfterAQueryMayGetItRefusedButIsNeverChosen(boolean onTheWire) throws Exception {
+        send(index("old", "{}")).join();
+        publish();
+        Thread.sleep(200);
+        CompletableFuture<Void> healed = holdUpQueries(onTheWire);
+        var reply = findAll(Age.NONE);
+        send(index("new", "{}")).join();
+        publish();
+        healed.complete(null);
+
+        try {
+            assertThat(chosen(reply)).containsExactly(0L);
+        } catch (CompletionException refused) {
+            assertThat(refused).hasMessageContaining("cannot tell whether some matches were written before");
+        }
     }
 
     /** None reaches the first node until the result is completed. */
