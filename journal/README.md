@@ -356,7 +356,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A chain of token filters ended a node, or never ended](bugs/runaway-analysis.md)
 - [A long scroll had too many ids to clear it with](bugs/scroll-ids-without-end.md)
 - [A scroll ended early or repeated hits when its mapping changed](bugs/scroll-new-mapping.md)
-- [A scroll repeated or skipped hits at one `unsigned_long`](bugs/scroll-rounds-unsigned.md)
+- [A scroll repeated or skipped hits at one `unsigned_long` (partly open)](bugs/scroll-rounds-unsigned.md)
 - [A scroll whose second page was lost got a 404 when it asked again](bugs/scroll-second-page.md)
 - [A scroll skipped a page when a request was sent again](bugs/scroll-skips-page.md)
 - [One search ended each node that had a copy](bugs/search-ends-every-copy.md)
