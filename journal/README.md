@@ -258,6 +258,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A node went on claiming a shard that another had long taken](bugs/lost-claim-never-ends.md)
 - [A store that lost a log's last slots lost their writes in silence](bugs/lost-last-slot.md)
 - [Under a cap far below the need, replicas refuse searches (partly open)](bugs/low-cap-refuses.md)
+- [Lowercasing turned a regular expression's `\D` into `\d`](bugs/lowercase-inverts-regexp-class.md)
 - [One call with 30,000 alias actions held up every new field](bugs/many-aliases.md)
 - [Creating 1,000 shards got a healthy writer deposed](bugs/many-shards-deposed-a-writer.md)
 - [A `mapping` character filter with long rules was not metered](bugs/mapping-rules-unmetered.md)

@@ -2,6 +2,7 @@ package io.sluice.query;
 
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.RegexpNormalizer;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedTerms;
@@ -124,7 +125,7 @@ record TextMatcher(
     }
 
     String normalizeRegexp(MappedField field, String pattern) {
-        return Analyzers.normalizeRegexp(analyzer(field, false), field.name(), pattern);
+        return RegexpNormalizer.normalize(analyzer(field, false), field.name(), pattern);
     }
 
     /** For the patterns in which, as in OpenSearch, the query's analyzer does not touch a keyword. */

@@ -234,6 +234,23 @@ class QueryCompilerTest {
                 .hasSize(hits);
     }
 
+    @ParameterizedTest
+    @CsvSource({"\\D+ 12, 1", "aB \\d+, 1", "Ab \\D+, 0", "\\S+\\W\\w+, 1", "\\S+, 0", "c\\\\D, 1", "C\\\\d, 1"})
+    void aChangeOfCaseLeavesARegularExpressionsClasses(String pattern, int hits) throws IOException {
+        for (String filter : List.of("lowercase", "uppercase")) {
+            Schema schema = Schema.of(
+                    json("{'analysis': {'normalizer': {'code': {'filter': ['trim', '" + filter + "']}}}}"),
+                    json("{'properties': {'code': {'type': 'keyword', 'normalizer': 'code'}}}"));
+            String value = pattern.contains("\\\\") ? "c\\\\d" : "ab 12";
+            var index = new MemoryIndex(schema, List.of(json("{'code': '" + value + "'}")));
+            String quoted = pattern.replace("\\", "\\\\");
+            assertThat(index.search(json("{'regexp': {'code': '" + quoted + "'}}")))
+                    .hasSize(hits);
+            assertThat(index.search(json("{'query_string': {'query': 'code:/" + quoted + "/'}}")))
+                    .hasSize(hits);
+        }
+    }
+
     @Test
     void oversizedQueriesAreRefused() {
         assertThatThrownBy(() -> INDEX.compile(json("{'match': {'title': '" + "a ".repeat(1025) + "'}}")))

@@ -82,16 +82,6 @@ public final class Analyzers {
         return ((Chain.Built) analyzer).chain().upToLastSynonyms().toAnalyzer();
     }
 
-    /** As {@link Analyzer#normalize}, but never cut short: the start of a regular expression is another expression. */
-    public static String normalizeRegexp(Analyzer analyzer, String field, String pattern) {
-        if (!Trait.TRUNCATES.isOf(analyzer))
-            return analyzer.normalize(field, pattern).utf8ToString();
-        try (Analyzer whole =
-                ((Chain.Built) analyzer).chain().withoutTruncation().toAnalyzer()) {
-            return whole.normalize(field, pattern).utf8ToString();
-        }
-    }
-
     public @Nullable Analyzer analyzer(String name) {
         Analyzer defined = analyzers.get(name);
         if (defined != null) return defined;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
-import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.RegexpNormalizer;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.analysis.Analyzer;
@@ -62,7 +62,7 @@ public final class MappedKeyword extends MappedTerms {
 
     @Override
     public String regexp(String pattern) {
-        return normalizer == null ? super.regexp(pattern) : Analyzers.normalizeRegexp(normalizer, name(), pattern);
+        return normalizer == null ? super.regexp(pattern) : RegexpNormalizer.normalize(normalizer, name(), pattern);
     }
 
     @Override
