@@ -250,6 +250,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Long field names ended every node](bugs/long-field-names.md)
 - [A sort by long keywords ended a node](bugs/long-keywords-sort.md)
 - [`min_doc_count: 0` over long keywords ended a node](bugs/long-keywords-terms.md)
+- [A long phrase gets a 400 if it is highlighted (open)](bugs/long-own-phrase-highlight.md)
 - [One long phrase on a wide index ended a node](bugs/long-phrase-ends-nodes.md)
 - [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
 - [Raising `refresh_interval` made a healthy shard refuse writes](bugs/longer-refresh-refused-writes.md)
@@ -280,7 +281,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [The high-level Java client's `_msearch` in a point in time was refused](bugs/msearch-point-in-time-refused.md)
 - [A process that got its name back did not wait out its twin](bugs/name-taken-back-skips-wait.md)
 - [`terms` and `cardinality` merged -0.0 with 0.0](bugs/negative-zero.md)
-- [A new field changed where the page of a point in time started](bugs/new-field-moves-page.md)
+- [A new field changed where the page of a point in time started (partly open)](bugs/new-field-moves-page.md)
 - [A cut-off node left a new index out of a pattern](bugs/new-index-missed-by-pattern.md)
 - [An answer that could never fit got a 500 or a 429](bugs/no-room-wrong-status.md)
 - [The high-level Java client could not use `flags` of `simple_query_string`](bugs/numeric-flags-refused.md)
@@ -296,7 +297,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One node without the coordinator kept the restarted majority from starting](bugs/one-node-blocks-restart.md)
 - [One throttled replica all but stopped its writer](bugs/one-replica-stalls-writer.md)
 - [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
-- [An order was dropped if its client disconnected while the controller changed](bugs/order-dropped-in-election.md)
+- [An order was dropped if its client disconnected while the controller changed (partly open)](bugs/order-dropped-in-election.md)
 - [A drain whose client disconnected was dropped](bugs/order-dropped-on-disconnect.md)
 - [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)
 - [Moves and drains were forgotten in a restart of the whole cluster](bugs/orders-forgotten-in-a-restart.md)

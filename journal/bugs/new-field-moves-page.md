@@ -1,4 +1,4 @@
-# A new field changed where the page of a point in time started
+# A new field changed where the page of a point in time started (partly open)
 
 **Found by** an independent comparison with 0.2.0. No release has it.
 
@@ -8,6 +8,6 @@
 
 **Fix.** A field never changes its type, so an older mapping can differ only through a key's `unmapped_type`. Only one that is unlike the field's own type counts.
 
-**Cost.** With such an `unmapped_type`, a new field still ends the rounding. A hit's own sort values page rightly either way.
+**What remains.** With such an `unmapped_type`, a new field still ends the rounding. A hit's own sort values page rightly either way.
 
-**Test.** `MixedSortIT.aNewFieldDoesNotChangeWhereThePageOfAPointInTimeStarts`, which fails without the fix.
+**Test.** `MixedSortIT.aNewFieldDoesNotChangeWhereThePageOfAPointInTimeStarts`, which fails without the fix. `known-issues/new-field-moves-page.py` shows what remains.

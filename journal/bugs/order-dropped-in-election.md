@@ -1,4 +1,4 @@
-# An order was dropped if its client disconnected while the controller changed
+# An order was dropped if its client disconnected while the controller changed (partly open)
 
 **Found by** the developer of [the fix for dropped orders](order-dropped-on-disconnect.md). It was what remained of that bug.
 
@@ -12,4 +12,4 @@ A successor that started after the order was given, or heard of the subject's pr
 
 **Cost.** An entry in the layout for each node name and living shard that has had an order. An order that changes nothing now makes a new layout too.
 
-**Test.** `OrdersTest`: `anOrderWhoseClientHasLeftOutlastsAnElectionDespiteEarlierAndUnrelatedOnes`, and for the other side `aSuccessorThatWasAwayForALaterOrderLetsNoneUndoIt`.
+**Test.** `OrdersTest`: `anOrderWhoseClientHasLeftOutlastsAnElectionDespiteEarlierAndUnrelatedOnes`, and for the other side `aSuccessorThatWasAwayForALaterOrderLetsNoneUndoIt`. `aSuccessorThatWasAwayForAnEarlierOrderDropsAnAbandonedOne` shows what remains.

@@ -247,6 +247,18 @@ class OrdersTest {
         assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isTrue();
     }
 
+    /** A known issue: no later order was given, so this one should stand. */
+    @Test
+    void aSuccessorThatWasAwayForAnEarlierOrderDropsAnAbandonedOne() {
+        cluster.network = (from, to, _) -> from.equals(NEXT) == to.equals(NEXT) ? 1 : NEVER;
+        cluster.await(drain(false));
+        cluster.kill(OLD);
+        CompletableFuture<Void> left = drainAndLeave(true, 1_000);
+        cluster.elect(NEXT);
+        assertThatThrownBy(() -> cluster.await(left)).hasMessageContaining("overtaken");
+        assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isFalse();
+    }
+
     @Test
     void aSuccessorThatWasAwayForALaterOrderLetsNoneUndoIt() {
         CompletableFuture<Void> left = drainAndLeave(true, 8_000);
