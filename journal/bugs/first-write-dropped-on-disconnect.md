@@ -8,6 +8,8 @@
 
 **Fix.** `Exchange` has a stage for the check. When that ends, it reads what had arrived, and drops the request only if that is not all of it.
 
+**What remains.** A close that the event loop handles just as the check ends still drops the write. It showed only with a stall added to that loop.
+
 **Cost.** What had arrived is kept until the check ends, as it is for a client that stays.
 
 **Test.** `FirstPasswordCheckTest`, which also sends bodies that are cut short, and a wrong password.

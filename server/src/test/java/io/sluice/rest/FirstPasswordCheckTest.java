@@ -12,13 +12,17 @@ import io.sluice.security.Role;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
 import io.vertx.core.Vertx;
+import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,13 +84,32 @@ class FirstPasswordCheckTest {
     }
 
     private void sendAndLeave(String authorization, String body, int countedStatus) throws IOException {
-        try (Socket client = security.clientContext().getSocketFactory().createSocket("127.0.0.1", server.port())) {
+        CompletableFuture<Boolean> left = new CompletableFuture<>();
+        assertThat(server)
+                .extracting("services.authenticator.hasher")
+                .isInstanceOfSatisfying(Executor.class, hasher -> hasher.execute(left::join));
+        try (Socket wire = new Socket(InetAddress.getLoopbackAddress(), server.port());
+                Socket client = security.clientContext()
+                        .getSocketFactory()
+                        .createSocket(wire, "127.0.0.1", server.port(), true)) {
             String head = "PUT /doc HTTP/1.1\r\nHost: here\r\nContent-Type: application/json\r\nAuthorization: ";
             client.getOutputStream().write((head + authorization + "\r\n" + body).getBytes(UTF_8));
             // A full close with a session ticket unread would reset the connection, perhaps before the request is read.
             client.shutdownOutput();
-            eventually(() -> assertThat(metrics.scrape()).contains("status=\"" + countedStatus + "\""));
+            awaitCloseByServer(wire);
+        } finally {
+            left.complete(true);
         }
+        eventually(() -> assertThat(metrics.scrape()).contains("status=\"" + countedStatus + "\""));
         eventually(() -> assertThat(budget.usedBytes()).isZero());
+    }
+
+    /** Also waits out that turn of its event loop, so that the news is queued ahead of the verdict on the password. */
+    private void awaitCloseByServer(Socket wire) throws IOException {
+        wire.setSoTimeout(90_000);
+        wire.getInputStream().transferTo(OutputStream.nullOutputStream());
+        ((VertxInternal) vertx)
+                .nettyEventLoopGroup()
+                .forEach(loop -> CompletableFuture.runAsync(() -> {}, loop).join());
     }
 }
