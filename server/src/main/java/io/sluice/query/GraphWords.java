@@ -24,7 +24,7 @@ record GraphWords(Occur operator, Function<Wording, Query> rowOf, Function<List<
     Query build(WordGraph graph) {
         List<Query> all = new ArrayList<>();
         List<Query> needed = new ArrayList<>();
-        for (List<Wording> stretch : graph.stretches()) {
+        for (List<Wording> stretch : graph.clauses()) {
             List<Wording> worded = stretch.stream().filter(way -> !way.isGap()).toList();
             if (worded.isEmpty()) continue;
             all.add(anyOf(worded));

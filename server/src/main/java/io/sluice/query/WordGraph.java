@@ -52,6 +52,7 @@ final class WordGraph {
     private final TreeMap<Integer, Map<Integer, Link>> links = new TreeMap<>();
 
     private final List<List<Wording>> stretches = new ArrayList<>();
+    private final List<List<Wording>> clauses = new ArrayList<>();
     private boolean drops;
     private boolean twoPathsStartAlike;
     private boolean neighborsHaveSynonyms;
@@ -83,6 +84,11 @@ final class WordGraph {
     /** The wordings between each two nodes at which all paths meet. One is a gap only if the text itself has nothing else there. */
     List<List<Wording>> stretches() {
         return stretches;
+    }
+
+    /** The {@link #stretches}, but word by word where filters have left only one path: such words have no synonym to bind them. */
+    List<List<Wording>> clauses() {
+        return clauses;
     }
 
     double readingCount() {
@@ -205,6 +211,11 @@ final class WordGraph {
             cut = true;
         }
         stretches.add(stretch);
+        if (stretch.size() == 1 && all.stream().filter(path -> !path.isGap()).count() == 1) {
+            for (List<String> forms : stretch.getFirst().positions()) clauses.add(List.of(new Wording(List.of(forms))));
+        } else {
+            clauses.add(stretch);
+        }
     }
 
     private static boolean hasOnly(Wording path, Predicate<String> words) {

@@ -205,6 +205,34 @@ class RandomSynonymsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"same, stop", "plain, stop", "same, long", "same, edges", "same, stop edges"})
+    void aSynonymThatIsDroppedChangesNoMatch(String synonyms, String filters) throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var draw = new Draw(seed, List.of(List.of("y", "new york"), List.of("f", "flat a wide screen")));
+            List<Part> parts = new ArrayList<>(List.of(draw.otherWord()));
+            for (int i = 0; i <= seed % 2; i++)
+                parts.add(new Part(draw.pick(draw.rules).getLast(), List.of()));
+            Collections.shuffle(parts, draw.random);
+            String text = text(parts);
+            MemoryIndex index = draw.index(
+                    filters,
+                    synonyms + " " + filters,
+                    Stream.concat(
+                            Stream.of(text, "york", "wide", "oak red maps lamp-post"),
+                            Stream.generate(() -> draw.garbled(text)).limit(20)));
+            for (String minimum : List.of("1", "2", "3", "75%", "100%", "-1")) {
+                String asked =
+                        "{'match': {'title': {'query': '%s', 'minimum_should_match': '%s', 'analyzer': 'default_search'}}}"
+                                .formatted(text, minimum);
+                assertThat(index.search(json(asked)).keySet())
+                        .as("%s", asked)
+                        .isEqualTo(index.search(json(asked.replace("default_search", "default")))
+                                .keySet());
+            }
+        }
+    }
+
     private static Set<String> hits(MemoryIndex index, @Nullable Query query) {
         if (query == null) return Set.of();
         try {
@@ -279,8 +307,17 @@ class RandomSynonymsTest {
         final List<List<String>> rules;
 
         Draw(int seed) {
-            random = new Random((31L * seed) << 20);
+            random = seeded(seed);
             rules = VOCABULARIES.stream().map(this::rule).toList();
+        }
+
+        Draw(int seed, List<List<String>> rules) {
+            random = seeded(seed);
+            this.rules = rules;
+        }
+
+        private static Random seeded(int seed) {
+            return new Random((31L * seed) << 20);
         }
 
         private List<String> rule(List<String> words) {
