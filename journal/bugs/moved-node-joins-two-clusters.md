@@ -6,10 +6,12 @@
 
 **Cause.** A controller probes absent members, and a node obeyed any controller that called it by its name. Absent members were also sent changes of the catalog, which a node on a copy of the bucket took for its own, deletions included.
 
-**Fix.** A node answers a probe only if the caller's coordinator lists its process, its layout has had the caller's name and address, or the roll in its bucket has the caller's process (`Strangers`). An absent member is told only to read its catalog. Checking the cluster's uuid in the greeting was rejected, since a copy has the same.
+**Fix.** A node answers a probe only if the caller's coordinator lists its process, the caller has its cluster's uuid and a name and address that its layout has had, or the roll in its bucket has the caller's process (`Strangers`). An absent member is told only to read its catalog. The uuid alone would not do, since a copy has the same.
+
+**Wrong guess.** The first fix trusted a member's name and address without the uuid. An independent test of it moved two nodes, one each way: the one that was elected in its new cluster was obeyed in its old one. The uuid cannot keep a cluster's own nodes apart, since each reads it from the bucket before it joins, and it never changes.
 
 **What remains**, from reading the code. A copy of a running cluster's bucket has that cluster's roll, until its own first controller replaces it. A node that is moved to a copy without a drain still gets hints from its old writers, which name checkpoints that its bucket lacks.
 
-**Cost.** A probe names its sender. A node that joins without the coordinator reads the roll first, and waits until that has its controller. An absent node reads the catalog for each change.
+**Cost.** A probe names its sender and its cluster. A node that joins without the coordinator reads the roll first, and waits until that has its controller. An absent node reads the catalog for each change.
 
 **Test.** `MovedNodeTest`, `RollCallTest.aCallerIsOfThisClusterOnlyIfTheRollHasItsVeryProcess`, `BucketCatalogTest.anAbsentNodeThatHasMovedToACopyOfTheBucketTakesNoChangeOfTheOriginal`.

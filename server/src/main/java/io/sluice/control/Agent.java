@@ -40,6 +40,7 @@ final class Agent implements AutoCloseable {
     private static final long MAX_LEAVE_SECONDS = 60;
 
     private final Registration self;
+    private final String clusterUuid;
     private final Transport transport;
     private final AddressBook addresses;
     private final Supplier<NodeStatus> status;
@@ -66,11 +67,13 @@ final class Agent implements AutoCloseable {
 
     Agent(
             Registration self,
+            String clusterUuid,
             Transport transport,
             AddressBook addresses,
             Supplier<NodeStatus> status,
             DoubleConsumer onShare) {
         this.self = self;
+        this.clusterUuid = clusterUuid;
         this.transport = transport;
         this.addresses = addresses;
         this.status = status;
@@ -115,6 +118,10 @@ final class Agent implements AutoCloseable {
 
     Registration self() {
         return self;
+    }
+
+    String clusterUuid() {
+        return clusterUuid;
     }
 
     String name() {
@@ -182,9 +189,10 @@ final class Agent implements AutoCloseable {
 
     private boolean knowsCallerOf(Probe probe) {
         Registration caller = probe.caller();
-        return caller.equals(self)
-                || probe.listedIncarnation() == self.incarnation()
-                || caller.transportAddress().equals(memberAddresses.get(caller.name()));
+        if (caller.equals(self) || probe.listedIncarnation() == self.incarnation()) return true;
+        // The caller too may have taken a member's name and address to another cluster.
+        return probe.clusterUuid().equals(clusterUuid)
+                && caller.transportAddress().equals(memberAddresses.get(caller.name()));
     }
 
     private byte[] report(String from, Probe probe) {

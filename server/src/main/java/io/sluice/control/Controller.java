@@ -163,6 +163,11 @@ final class Controller implements Prober.Listener {
     }
 
     @Override
+    public String clusterUuid() {
+        return agent.clusterUuid();
+    }
+
+    @Override
     public long listedIncarnation(String node) {
         Registration listed = lastRegistered.get(node);
         return listed == null ? 0 : listed.incarnation();

@@ -8,6 +8,7 @@ import java.util.List;
 /**
  * The controller's call to a node.
  *
+ * @param clusterUuid that of the caller's bucket
  * @param listedIncarnation the process that the caller's coordinator last listed under the node's name, or 0
  * @param epoch the caller's, which it may not have published a layout in yet
  * @param inOffice whether the caller is at work as the controller, and not campaigning or cut off
@@ -21,6 +22,7 @@ import java.util.List;
  */
 record Probe(
         Registration caller,
+        String clusterUuid,
         long listedIncarnation,
         long epoch,
         boolean inOffice,
@@ -34,6 +36,7 @@ record Probe(
         Decoder in = new Decoder(bytes);
         return new Probe(
                 Registration.readFrom(in),
+                in.string(),
                 in.fixedLong(),
                 in.number(),
                 in.flag(),
@@ -48,7 +51,8 @@ record Probe(
     byte[] toBytes() {
         Encoder out = new Encoder();
         caller.writeTo(out);
-        return out.fixedLong(listedIncarnation)
+        return out.string(clusterUuid)
+                .fixedLong(listedIncarnation)
                 .number(epoch)
                 .flag(inOffice)
                 .flag(unrivalled)

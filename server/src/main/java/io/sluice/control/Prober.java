@@ -41,6 +41,8 @@ final class Prober {
 
         Registration self();
 
+        String clusterUuid();
+
         /** See {@link Probe#listedIncarnation}. */
         long listedIncarnation(String node);
 
@@ -214,6 +216,7 @@ final class Prober {
                         Actions.PROBE,
                         new Probe(
                                         listener.self(),
+                                        listener.clusterUuid(),
                                         listener.listedIncarnation(peer.name),
                                         listener.epoch(),
                                         listener.isInOffice(),

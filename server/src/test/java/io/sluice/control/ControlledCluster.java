@@ -35,6 +35,7 @@ final class ControlledCluster implements AutoCloseable {
     static final long NEVER = TimeUnit.DAYS.toMillis(1);
 
     private static final long TICK_MILLIS = 50;
+    private static final String CLUSTER_UUID = "ours";
 
     /** How long a call takes to arrive. Its reply comes at once. */
     @FunctionalInterface
@@ -144,9 +145,15 @@ final class ControlledCluster implements AutoCloseable {
         nodes.put(node, new Node(node)).agent.close();
     }
 
+    /** It comes back with its name and address, on another cluster's bucket. */
+    void restartInAnotherCluster(String node) {
+        kill(node);
+        nodes.put(node, new Node(node, 1, "theirs")).agent.close();
+    }
+
     /** A process at another address takes its name, until the result is run. */
     Runnable replace(String node) {
-        Node first = nodes.put(node, new Node(node, 2));
+        Node first = nodes.put(node, new Node(node, 2, CLUSTER_UUID));
         register(names);
         return () -> {
             nodes.put(node, first).agent.close();
@@ -162,6 +169,7 @@ final class ControlledCluster implements AutoCloseable {
     void announce(long epoch, List<String> reached) {
         byte[] probe = new Probe(
                         new Registration("departed", "", "", "departed:1", 1),
+                        CLUSTER_UUID,
                         0,
                         epoch,
                         false,
@@ -236,12 +244,12 @@ final class ControlledCluster implements AutoCloseable {
         volatile boolean vouchedFor;
 
         Node(String name) {
-            this(name, 1);
+            this(name, 1, CLUSTER_UUID);
         }
 
-        Node(String name, int port) {
+        Node(String name, int port, String clusterUuid) {
             self = new Registration(name, "zone", "http://" + name, name + ":" + port, 1 + nowMillis * 1_000);
-            agent = new Agent(self, this, new AddressBook(), () -> StatusDelta.NOTHING, _ -> {});
+            agent = new Agent(self, clusterUuid, this, new AddressBook(), () -> StatusDelta.NOTHING, _ -> {});
             agent.serve(this);
             agent.start();
             readmission = new Readmission(this, agent);

@@ -37,6 +37,19 @@ final class MovedNodeTest {
     }
 
     @Test
+    void oneThatIsElectedInAnotherClusterIsNotObeyed() {
+        cluster.findNoCaller.addAll(cluster.names);
+        cluster.restartInAnotherCluster(RESTARTED);
+        cluster.survivors.put(OTHER, OTHER + ":1");
+        cluster.register(List.of(RESTARTED));
+        cluster.elect(RESTARTED);
+        cluster.runFor(10_000);
+        assertThat(cluster.layoutOf(OTHER).controller()).isEqualTo(CONTROLLER);
+        assertThat(cluster.layoutOf(OTHER).isAlive(RESTARTED)).isFalse();
+        assertThat(cluster.layoutOf(RESTARTED).nodes()).doesNotContainKey(CONTROLLER);
+    }
+
+    @Test
     void oneThatRegistersNeedsNoRoll() {
         cluster.findNoCaller.add(RESTARTED);
         cluster.restart(RESTARTED);
