@@ -10,7 +10,7 @@ the batch's fields. The mirror case was wrong too: if an earlier item made it fi
 **Fix.** In a batch with new fields, a refused source is judged in its place like the others, and its refusal is kept. One that used up its steps of
 analysis is not tried again.
 
-**Cost.** In such a batch, each refused source is parsed within the catalog's change, in place of the second turn.
+**Cost.** In such a batch, each refused source is parsed within the catalog's change, in place of the second turn. [Costly refusals are not](refused-items-hold-catalog.md).
 
 **Test.** `BatchAgainstSinglesTest`, which sends seeded batches to one shard whole and to another write by write, also while a rival maps their fields. It
 compares outcomes, mappings and documents, and the documents again after a replay.

@@ -77,9 +77,14 @@ public final class DocumentParser {
         for (int round = 0; !pass.additions.isEmpty(); round++) {
             if (round > schema.rules().maxDepth())
                 throw SluiceException.mapping("the dynamic templates keep adding fields to this document");
+            extended.requireRoomFor(pass.additions.values());
             addition.withObjectProperty("properties").setAll(pass.additions);
-            extended = schema.mergeDynamic(addition);
-            pass = read(extended, id, source, false);
+            try {
+                extended = schema.mergeDynamic(addition);
+                pass = read(extended, id, source, false);
+            } catch (SluiceException e) {
+                throw e.status() == 400 ? new CostlyRefusalException(e) : e;
+            }
         }
         return new ParsedDocument.NeedsMapping(addition, extended);
     }

@@ -62,6 +62,11 @@ final class MappingCompiler {
         return fields;
     }
 
+    /** How many objects, fields and subfields count towards the limit, once {@link #root} has run. */
+    int counted() {
+        return count;
+    }
+
     List<DynamicTemplate> templates() {
         return templates;
     }

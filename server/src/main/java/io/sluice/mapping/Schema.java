@@ -1,5 +1,6 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -13,6 +14,7 @@ import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedText;
 import io.sluice.source.Wildcards;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ public final class Schema {
     private final MappedObject root;
     private final List<DynamicTemplate> templates;
     private final Map<String, MappedField> fields;
+    private final int roomForFields;
     private final Map<String, MappedField> metadataFields;
     private final Map<String, List<String>> copySources = new HashMap<>();
     private final Shapes shapes = new Shapes(this);
@@ -39,6 +42,7 @@ public final class Schema {
         this.rules = rules;
         root = compiler.root(expanded);
         fields = compiler.fields();
+        roomForFields = rules.maxFields() - compiler.counted();
         for (MappedField field : fields.values()) {
             for (String target : field.copyTo())
                 copySources.computeIfAbsent(target, _ -> new ArrayList<>()).add(field.name());
@@ -183,6 +187,14 @@ public final class Schema {
             if (template.matches(prefix, name, usual)) return template.apply(name, usual);
         }
         return null;
+    }
+
+    /** Refuses definitions of unmapped names that surely pass the limit, which a merge finds only by compiling the whole mapping. */
+    void requireRoomFor(Collection<JsonNode> definitions) {
+        long atLeast = definitions.stream()
+                .mapToLong(definition -> 1L + definition.path("fields").size())
+                .sum();
+        if (atLeast > roomForFields) throw MappingCompiler.tooManyFields(rules.maxFields());
     }
 
     MappedObject root() {

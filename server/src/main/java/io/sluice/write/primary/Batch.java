@@ -101,6 +101,7 @@ final class Batch {
         }
         if (hasNewFields(needs)
                 && (needs.keySet().stream().anyMatch(i -> prepared[i] == null)
+                        || needs.values().stream().anyMatch(need -> need.costlyRefusal() != null)
                         || decider.schema().ignoresUntemplated())) needs = rehearse(term);
         return hasNewFields(needs) ? needs : Map.of();
     }

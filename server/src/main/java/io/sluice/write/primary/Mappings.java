@@ -7,6 +7,7 @@ import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.CostlyRefusalException;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import io.sluice.write.message.Addressing;
@@ -41,7 +42,20 @@ final class Mappings {
      *
      * @param expectedToFit what was assumed of it when the later writes were decided
      */
-    record Need(Decision.Unsettled write, boolean expectedToFit) {}
+    record Need(Decision.Unsettled write, boolean expectedToFit) {
+        /**
+         * Every index of the node waits for a change of the catalog, so such a refusal is not checked again there. It was true of the
+         * stored mapping, and its batch is rehearsed to see that it is true after the earlier writes too.
+         */
+        @Nullable
+        SluiceException costlyRefusal() {
+            return !expectedToFit
+                            && write instanceof Decision.Unfit unfit
+                            && unfit.cause() instanceof CostlyRefusalException
+                    ? unfit.cause()
+                    : null;
+        }
+    }
 
     /**
      * What came of storing a batch's new fields, by the position of the write that brought them.
@@ -169,7 +183,9 @@ final class Mappings {
             // Its values may be unfit all the same, which only matters here if another write builds on it.
             if (addition != null && mapped.contains(addition) && !dependents.isFollowed(position)) continue;
             if (misjudgedIds.contains(write.id()) && dependents.dependsOnEarlier(position)) continue;
-            GrowingSchema.Verdict verdict = schema.offer(write);
+            SluiceException foreseen = entry.getValue().costlyRefusal();
+            GrowingSchema.Verdict verdict =
+                    foreseen == null ? schema.offer(write) : new GrowingSchema.Verdict(false, foreseen);
             if (verdict.addsFields()) outcome.added().add(position);
             if (verdict.refusal() != null) outcome.refused().put(position, verdict.refusal());
             else if (addition != null) mapped.add(addition);

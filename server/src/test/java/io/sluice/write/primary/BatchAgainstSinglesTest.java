@@ -8,16 +8,19 @@ import static io.sluice.write.Operations.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.management.ThreadMXBean;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +44,9 @@ class BatchAgainstSinglesTest {
             "{'dynamic':'strict_allow_templates','dynamic_templates':[{'t':{'match_mapping_type':'string','mapping':{'type':'keyword'}}}]}");
     private static final String NUMBERS_ONLY =
             "{'dynamic':'false_allow_templates','dynamic_templates':[{'t':{'match_mapping_type':'long','mapping':{'type':'long'}}}]}";
+    private static final String WORDS_AS_NUMBERS =
+            "{'dynamic_templates':[{'t':{'match_mapping_type':'string','mapping':{'type':'long'}}},"
+                    + "{'u':{'match_mapping_type':'boolean','mapping':{'type':'keyword'}}}]}";
     private static final List<String> VALUES = List.of(
             "1",
             "2",
@@ -161,6 +167,51 @@ class BatchAgainstSinglesTest {
         for (int n = 0; n < BATCHES; n++) compare(randomBatch(random, n, singly.primary.maxSeqNo() + 3));
         together.failOver();
         compareDocuments();
+    }
+
+    @Test
+    void aValueThatItsTemplateRefusesIsJudgedByTheFieldsBeforeIt() {
+        useMappings(WORDS_AS_NUMBERS);
+        assertThat(compare(List.of(
+                        index("a", "{'size':'large'}"),
+                        index("b", "{'size':true}"),
+                        index("c", "{'size':'large','stock':1}"),
+                        index("d", "{'stock':true}"))))
+                .containsExactly("failed 400", "CREATED v1 s0 t1", "CREATED v1 s1 t1", "failed 400");
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRandomBatchMayHaveValuesThatTheirTemplatesRefuse(int seed) throws IOException {
+        useMappings(WORDS_AS_NUMBERS);
+        Random random = new Random(seed);
+        for (int n = 0; n < BATCHES; n++) compare(randomBatch(random, n, singly.primary.maxSeqNo() + 3));
+        together.failOver();
+        compareDocuments();
+    }
+
+    @Test
+    void refusedWritesDoNotEachCompileTheMappingWithinTheChangeOfTheCatalog() {
+        useMappings(WORDS_AS_NUMBERS);
+        together.write(index(
+                "wide",
+                IntStream.range(0, 900).mapToObj(n -> "'a" + n + "':1").collect(Collectors.joining(",", "{", "}"))));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        AtomicLong allocated = new AtomicLong();
+        together.catalog.rival = catalog -> {
+            allocated.addAndGet(-threads.getCurrentThreadAllocatedBytes());
+            return catalog;
+        };
+        var telling = together.catalog.telling;
+        together.catalog.telling = () -> {
+            allocated.addAndGet(threads.getCurrentThreadAllocatedBytes());
+            return telling.get();
+        };
+        Operation[] batch = IntStream.range(0, 101)
+                .mapToObj(n -> index("d" + n, n == 0 ? "{'price':1}" : "{'size" + n + "':'n/a'}"))
+                .toArray(Operation[]::new);
+        assertThat(together.write(batch)).filteredOn("failed 400"::equals).hasSize(100);
+        assertThat(allocated.get()).isBetween(1L, 30L << 20);
     }
 
     private static IndexMetadata extended(IndexMetadata index, ObjectNode addition) {
