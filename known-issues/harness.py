@@ -18,6 +18,7 @@ import traceback
 import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 SLUICE = os.path.abspath(os.environ.get("SLUICE", "bin/sluice"))
 PORT = int(os.environ.get("PORT", "9600"))
@@ -128,6 +129,32 @@ class Cluster:
 
     def start(self, name):
         self.run("start", "--dir", self.dir, name)
+
+    @contextmanager
+    def moved(self, node, other, name):
+        """Runs a stopped node under that name, with the other cluster's coordinator and store."""
+        process, theirs = self.process(node), other.process("node-1")["arguments"]
+        arguments = process["arguments"]
+        arguments[arguments.index("--name") + 1] = name
+        for option in ("--coordinator", "--store-url"):
+            arguments[arguments.index(option) + 1] = theirs[theirs.index(option) + 1]
+        with subprocess.Popen(
+            [self.sluice, *arguments],
+            env={**os.environ, **process["environment"]},
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        ) as started:
+            try:
+                until(lambda: call("GET", process["url"] + "/_ready")[0] == 200, 120)
+                yield started
+            finally:
+                started.kill()
+
+    def remove(self, node):
+        self.run("drain", node, "--cluster", self.dir)
+        self.signal(node, signal.SIGTERM)
+        until(lambda: not self.alive(node), what=f"{node} to end")
+        self.wipe(node)
 
     def processes(self, role=None):
         path = os.path.join(self.dir, "cluster.json")

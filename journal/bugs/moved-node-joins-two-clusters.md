@@ -10,7 +10,7 @@
 
 **Wrong guess.** The first fix trusted a member's name and address without the uuid. An independent test of it moved two nodes, one each way: the one that was elected in its new cluster was obeyed in its old one. The uuid cannot keep a cluster's own nodes apart, since each reads it from the bucket before it joins, and it never changes.
 
-**What remains**, from reading the code. A copy of a running cluster's bucket has that cluster's roll, until its own first controller replaces it. A node that is moved to a copy without a drain still gets hints from its old writers, which name checkpoints that its bucket lacks.
+**What remains** concerns copies of a bucket, and nodes that keep their names. A copy of a running cluster's bucket has that cluster's roll, until its own first controller replaces it (`known-issues/moved-to-live-copy.py`). And a copy has the same uuid, so a member that is elected there is still obeyed at home (`known-issues/moved-back-from-copy.py`). Trusting only known processes was rejected for the second: a restarted member that is elected is on no roll yet, so its own cluster could turn it away. From reading the code, a node that is moved to a copy without a drain still gets hints from its old writers, which name checkpoints that its bucket lacks.
 
 **Cost.** A probe names its sender and its cluster. A node that joins without the coordinator reads the roll first, and waits until that has its controller. An absent node reads the catalog for each change.
 
