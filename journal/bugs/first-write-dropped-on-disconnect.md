@@ -8,7 +8,7 @@
 
 **Fix.** `Exchange` has a stage for the check. When that ends, it reads what had arrived, and drops the request only if that is not all of it.
 
-**What remains.** A close that the event loop handles just as the check ends still drops the write. It showed only with a stall added to that loop.
+**Wrong guess.** The first fix still dropped the write if the close came just after the verdict, while the body waited for its turn on the event loop. A review of the test found that. A close now takes its turn behind the body.
 
 **Cost.** What had arrived is kept until the check ends, as it is for a client that stays.
 

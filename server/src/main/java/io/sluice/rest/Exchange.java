@@ -253,7 +253,11 @@ final class Exchange {
         clientLeft = true;
         CompletableFuture<?> running = cancellable;
         if (running != null) running.cancel(false);
-        if (stage == Stage.READING) refuse(new CancellationException());
+        if (stage != Stage.READING) return;
+        // A request that has just been resumed still has its body waiting for a turn.
+        context.runOnContext(_ -> {
+            if (stage == Stage.READING) refuse(new CancellationException());
+        });
     }
 
     private void deliver(Route route, RestResponse response) {

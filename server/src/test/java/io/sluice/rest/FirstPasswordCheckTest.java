@@ -12,6 +12,11 @@ import io.sluice.security.Role;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpConnection;
+import io.netty.channel.Channel;
+import io.sluice.http.VertxInternals;
+import java.util.Map;
+import org.assertj.core.extractor.Extractors;
 import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -83,23 +88,62 @@ class FirstPasswordCheckTest {
         assertThat(written).isEmpty();
     }
 
+    @Test
+    void aCloseJustAfterTheCheckDropsNoWriteEither() throws IOException {
+        CompletableFuture<Boolean> hashing = holdHashing();
+        try (Socket wire = connect()) {
+            send(wire, security.authorization("write"), WHOLE);
+            eventually(() -> assertThat(connections().values()).singleElement().extracting("requestsUnderWay").hasToString("1"));
+            Channel channel = VertxInternals.handlerOf((HttpConnection) connections().keySet().iterator().next()).channel();
+            // The loop's next tasks are then the verdict and the close, both ahead of the body.
+            channel.eventLoop().submit(() -> {
+                hashing.complete(true);
+                CompletableFuture.runAsync(() -> {}, hasher()).join();
+                channel.pipeline().firstContext().close();
+            }).syncUninterruptibly();
+        }
+        awaitEnd(201);
+        assertThat(written).containsExactly("{}");
+    }
+
     private void sendAndLeave(String authorization, String body, int countedStatus) throws IOException {
-        CompletableFuture<Boolean> left = new CompletableFuture<>();
-        assertThat(server)
-                .extracting("services.authenticator.hasher")
-                .isInstanceOfSatisfying(Executor.class, hasher -> hasher.execute(left::join));
-        try (Socket wire = new Socket(InetAddress.getLoopbackAddress(), server.port());
-                Socket client = security.clientContext()
-                        .getSocketFactory()
-                        .createSocket(wire, "127.0.0.1", server.port(), true)) {
-            String head = "PUT /doc HTTP/1.1\r\nHost: here\r\nContent-Type: application/json\r\nAuthorization: ";
-            client.getOutputStream().write((head + authorization + "\r\n" + body).getBytes(UTF_8));
+        CompletableFuture<Boolean> hashing = holdHashing();
+        try (Socket wire = connect(); Socket client = send(wire, authorization, body)) {
             // A full close with a session ticket unread would reset the connection, perhaps before the request is read.
             client.shutdownOutput();
             awaitCloseByServer(wire);
         } finally {
-            left.complete(true);
+            hashing.complete(true);
         }
+        awaitEnd(countedStatus);
+    }
+
+    private Socket connect() throws IOException {
+        return new Socket(InetAddress.getLoopbackAddress(), server.port());
+    }
+
+    private Socket send(Socket wire, String authorization, String body) throws IOException {
+        Socket client = security.clientContext().getSocketFactory().createSocket(wire, "127.0.0.1", server.port(), true);
+        String head = "PUT /doc HTTP/1.1\r\nHost: here\r\nContent-Type: application/json\r\nAuthorization: ";
+        client.getOutputStream().write((head + authorization + "\r\n" + body).getBytes(UTF_8));
+        return client;
+    }
+
+    private CompletableFuture<Boolean> holdHashing() {
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        hasher().execute(released::join);
+        return released;
+    }
+
+    private Executor hasher() {
+        return (Executor) Extractors.byName("services.authenticator.hasher").apply(server);
+    }
+
+    private Map<?, ?> connections() {
+        return (Map<?, ?>) Extractors.byName("connections.open").apply(server);
+    }
+
+    private void awaitEnd(int countedStatus) {
         eventually(() -> assertThat(metrics.scrape()).contains("status=\"" + countedStatus + "\""));
         eventually(() -> assertThat(budget.usedBytes()).isZero());
     }
