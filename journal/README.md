@@ -180,6 +180,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A dropped node exited if it returned while the others lacked the coordinator](bugs/dropped-node-exits.md)
 - [A dropped node could not return while the coordinator was down (partly open)](bugs/dropped-node-needs-coordinator.md)
 - [The side that a partition had dropped used an old alias](bugs/dropped-side-returns.md)
+- [Words whose only synonym is a stop word counted as one](bugs/dropped-synonym-lowers-minimum.md)
 - [A point in time that had ended stopped cleanup for its whole keep-alive](bugs/ended-view-stops-cleanup.md)
 - [A query of only exclusions matched nothing when two of them were equal](bugs/equal-exclusions-match-nothing.md)
 - [A request that got 500s and 503s in turn never counted as failing](bugs/errors-amid-refusals-unseen.md)
@@ -297,6 +298,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One node without the coordinator kept the restarted majority from starting](bugs/one-node-blocks-restart.md)
 - [One throttled replica all but stopped its writer](bugs/one-replica-stalls-writer.md)
 - [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
+- [An order was dropped if the controller had just fallen silent](bugs/order-dropped-by-silent-controller.md)
 - [An order was dropped if its client disconnected while the controller changed (partly open)](bugs/order-dropped-in-election.md)
 - [A drain whose client disconnected was dropped](bugs/order-dropped-on-disconnect.md)
 - [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)
@@ -333,6 +335,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A read-only index took any settings that came with its block](bugs/read-only-took-settings.md)
 - [An item that followed its alias landed after later items of its id](bugs/redirected-item-overtaken.md)
 - [A refresh waited 10 s for a node that had stopped as planned](bugs/refresh-waits-for-stopped-node.md)
+- [A bulk's refused items held up other indices' new fields](bugs/refused-items-hold-catalog.md)
 - [A repeated alias swap was acknowledged without its barrier](bugs/repeated-swap-skips-barrier.md)
 - [`*,*,…` in an `_msearch` header took memory without bound](bugs/repeated-wildcards.md)
 - [A replaced node woke and served beside its twin](bugs/replaced-node.md)

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.Channel;
+import io.sluice.http.VertxInternals;
 import io.sluice.http.Vertxes;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.metrics.Metrics;
@@ -13,10 +15,6 @@ import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpConnection;
-import io.netty.channel.Channel;
-import io.sluice.http.VertxInternals;
-import java.util.Map;
-import org.assertj.core.extractor.Extractors;
 import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,9 +23,11 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import org.assertj.core.extractor.Extractors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,14 +93,21 @@ class FirstPasswordCheckTest {
         CompletableFuture<Boolean> hashing = holdHashing();
         try (Socket wire = connect()) {
             send(wire, security.authorization("write"), WHOLE);
-            eventually(() -> assertThat(connections().values()).singleElement().extracting("requestsUnderWay").hasToString("1"));
-            Channel channel = VertxInternals.handlerOf((HttpConnection) connections().keySet().iterator().next()).channel();
+            eventually(() -> assertThat(connections().values())
+                    .singleElement()
+                    .extracting("requestsUnderWay")
+                    .hasToString("1"));
+            Channel channel = VertxInternals.handlerOf(
+                            (HttpConnection) connections().keySet().iterator().next())
+                    .channel();
             // The loop's next tasks are then the verdict and the close, both ahead of the body.
-            channel.eventLoop().submit(() -> {
-                hashing.complete(true);
-                CompletableFuture.runAsync(() -> {}, hasher()).join();
-                channel.pipeline().firstContext().close();
-            }).syncUninterruptibly();
+            channel.eventLoop()
+                    .submit(() -> {
+                        hashing.complete(true);
+                        CompletableFuture.runAsync(() -> {}, hasher()).join();
+                        channel.pipeline().firstContext().close();
+                    })
+                    .syncUninterruptibly();
         }
         awaitEnd(201);
         assertThat(written).containsExactly("{}");
@@ -108,7 +115,8 @@ class FirstPasswordCheckTest {
 
     private void sendAndLeave(String authorization, String body, int countedStatus) throws IOException {
         CompletableFuture<Boolean> hashing = holdHashing();
-        try (Socket wire = connect(); Socket client = send(wire, authorization, body)) {
+        try (Socket wire = connect();
+                Socket client = send(wire, authorization, body)) {
             // A full close with a session ticket unread would reset the connection, perhaps before the request is read.
             client.shutdownOutput();
             awaitCloseByServer(wire);
@@ -123,7 +131,8 @@ class FirstPasswordCheckTest {
     }
 
     private Socket send(Socket wire, String authorization, String body) throws IOException {
-        Socket client = security.clientContext().getSocketFactory().createSocket(wire, "127.0.0.1", server.port(), true);
+        Socket client =
+                security.clientContext().getSocketFactory().createSocket(wire, "127.0.0.1", server.port(), true);
         String head = "PUT /doc HTTP/1.1\r\nHost: here\r\nContent-Type: application/json\r\nAuthorization: ";
         client.getOutputStream().write((head + authorization + "\r\n" + body).getBytes(UTF_8));
         return client;
