@@ -336,6 +336,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [An item that followed its alias landed after later items of its id](bugs/redirected-item-overtaken.md)
 - [A refresh waited 10 s for a node that had stopped as planned](bugs/refresh-waits-for-stopped-node.md)
 - [A bulk's refused items held up other indices' new fields](bugs/refused-items-hold-catalog.md)
+- [A small bulk of new prices ended three nodes](bugs/rehearsal-ends-node.md)
 - [A repeated alias swap was acknowledged without its barrier](bugs/repeated-swap-skips-barrier.md)
 - [`*,*,…` in an `_msearch` header took memory without bound](bugs/repeated-wildcards.md)
 - [A replaced node woke and served beside its twin](bugs/replaced-node.md)

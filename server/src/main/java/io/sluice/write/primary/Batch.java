@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +44,7 @@ final class Batch {
 
     private final List<Outcome> outcomes = new ArrayList<>();
     /** What the index does not show: writes that are only rehearsed, and deletes, whose markers come with the record. */
-    private final Map<String, Document> latest = new HashMap<>();
+    private final Map<String, IOSupplier<Document>> latest = new HashMap<>();
 
     private final List<Logged> written = new ArrayList<>();
     private final WriteMemory memory;
@@ -124,22 +125,23 @@ final class Batch {
             String id = operations.get(i).id();
             Decision decision = prepared[i] != null ? prepared[i] : decide(operations.get(i));
             if (endsBatch(decision)) break;
-            Document document;
+            long nextSeqNo = seqNo + 1;
+            IOSupplier<Document> document;
             boolean addsFields = false;
             if (decision instanceof Decision.Write write) {
-                document = new Document(
-                        id, new Revision(write.version(), seqNo + 1, term), write.routing(), write.source());
+                document = known(new Document(
+                        id, new Revision(write.version(), nextSeqNo, term), write.routing(), write.source()));
             } else if (decision instanceof Decision.Amend amend) {
-                Document old = Objects.requireNonNull(documents.find(id, true));
-                byte[] source = Amendment.edited(Objects.requireNonNull(old.source()), amend.edits());
-                document = new Document(id, new Revision(amend.version(), seqNo + 1, term), old.routing(), source);
+                // Nothing bounds the sources behind a batch's amendments, so each is read when it is needed, and not
+                // kept.
+                document = () -> amended(id, amend, new Revision(amend.version(), nextSeqNo, term));
             } else if (decision instanceof Decision.Unsettled write) {
                 GrowingSchema.Verdict verdict = schema.offer(write);
                 needs.put(i, new Mappings.Need(write, verdict.fits()));
                 if (!verdict.fits()) continue;
                 addsFields = verdict.addsFields();
-                document = new Document(
-                        id, new Revision(write.version(), seqNo + 1, term), write.routing(), write.source());
+                document = known(new Document(
+                        id, new Revision(write.version(), nextSeqNo, term), write.routing(), write.source()));
             } else {
                 continue;
             }
@@ -154,6 +156,16 @@ final class Batch {
         latest.clear();
         loadedBytes.set(loadedBefore);
         return needs;
+    }
+
+    private static IOSupplier<Document> known(Document document) {
+        return () -> document;
+    }
+
+    private Document amended(String id, Decision.Amend amend, Revision revision) throws IOException {
+        Document old = Objects.requireNonNull(documents.find(id, true));
+        byte[] source = Amendment.edited(Objects.requireNonNull(old.source()), amend.edits());
+        return new Document(id, revision, old.routing(), source);
     }
 
     /** The writes after a refusal for overload are refused too, so they must add no field. */
@@ -224,7 +236,8 @@ final class Batch {
     private Decision decide(Operation operation) throws IOException {
         boolean isUpdate = operation.action() instanceof Operation.Update;
         if (isUpdate && loadedBytes.get() > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
-        Document earlier = latest.get(operation.id());
+        IOSupplier<Document> unindexed = latest.get(operation.id());
+        Document earlier = unindexed == null ? null : unindexed.get();
         if (isUpdate && earlier != null) loadedBytes.addAndGet(earlier.sourceBytes());
         if (earlier != null) return decide(operation, Held.unindexed(earlier));
         List<Amendment.Edit> edits = decider.plainEditsOf(operation);
@@ -260,7 +273,7 @@ final class Batch {
             return new Outcome.Failed(
                     SluiceException.illegalArgument(Objects.requireNonNullElseGet(e.getMessage(), e::toString)));
         }
-        if (document.deleted()) latest.put(document.id(), document);
+        if (document.deleted()) latest.put(document.id(), known(document));
         else latest.remove(document.id());
         written.add(Logged.whole(document));
         return outcome(operation, write.result(), document.revision(), write.source());

@@ -214,6 +214,34 @@ class BatchAgainstSinglesTest {
         assertThat(allocated.get()).isBetween(1L, 30L << 20);
     }
 
+    @Test
+    void aRehearsalReadsOnlyTheRepricedDocumentsThatALaterWriteNeeds() throws IOException {
+        useMappings("{'properties':{'price':{'type':'long'},'page':{'type':'object','enabled':false}}}");
+        int documents = 50;
+        int pageBytes = 1 << 19;
+        List<Operation> batch = new ArrayList<>();
+        for (int n = 0; n < documents; n++) {
+            together.write(index("d" + n, "{'price':1,'page':{'html':'" + "x".repeat(pageBytes) + "'}}"));
+            batch.add(new Operation(
+                    "d" + n, null, Condition.NONE, new Operation.Update(json("{'price':2}"), null, true, false)));
+        }
+        together.publish();
+        batch.add(update("d0", "{'stock':1}"));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        AtomicLong allocated = new AtomicLong();
+        together.catalog.rival = catalog -> {
+            allocated.set(threads.getCurrentThreadAllocatedBytes() - before);
+            return catalog;
+        };
+
+        List<String> outcomes = together.write(batch.toArray(Operation[]::new));
+
+        assertThat(allocated.get()).isBetween(1L, (long) documents * pageBytes);
+        assertThat(outcomes).hasSize(documents + 1).allMatch(outcome -> outcome.startsWith("UPDATED"));
+        assertThat(together.get("d0").replace('"', '\'')).contains("'price':2", "'stock':1");
+    }
+
     private static IndexMetadata extended(IndexMetadata index, ObjectNode addition) {
         return index.withMappings(
                 Schema.of(index.settings(), index.mappings()).merge(addition).mappings());
