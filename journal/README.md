@@ -298,7 +298,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One node without the coordinator kept the restarted majority from starting](bugs/one-node-blocks-restart.md)
 - [One throttled replica all but stopped its writer](bugs/one-replica-stalls-writer.md)
 - [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
-- [An order was dropped if the controller had just fallen silent](bugs/order-dropped-by-silent-controller.md)
+- [An order was dropped if the controller had just fallen silent (open)](bugs/order-dropped-by-silent-controller.md)
 - [An order was dropped if its client disconnected while the controller changed (partly open)](bugs/order-dropped-in-election.md)
 - [A drain whose client disconnected was dropped](bugs/order-dropped-on-disconnect.md)
 - [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)

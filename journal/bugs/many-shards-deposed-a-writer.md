@@ -12,6 +12,6 @@
 
 **Second fix.** The lines narrow, down to 4, while fibers run 20 ms or more after their answers came, and widen again when they are prompt. A request's own duration was rejected as the sign, since a slow store needs all 64. Copies that found no owner look again in turn, 16 a second and one more for each that finds it. A role that ends closes only its own copy. On the same cores the writer stayed, and the longest write took 1.2 s.
 
-**Cost.** A takeover claims 64 shards in each round trip, and fewer on a node that is short of processors. Each urgent request passes through a map.
+**Cost.** A takeover claims 64 shards in each round trip, and fewer on a node that is short of processors. With 100 ms added to the store, 300 shards on four shared cores all took writes again after 4.5, 4.3 and 5.1 s, against 3.8, 3.7 and 3.9 s without the second fix. On two cores it was 7.5, 9.0 and 13.3 s against 5.9, 4.4 and 7.9 s, and on two overloaded ones up to 18.8 s against 10.2 s. Each urgent request passes through a map.
 
 **Test.** `UrgentLinesTest`, `WideIndexTest`.

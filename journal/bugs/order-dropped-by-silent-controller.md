@@ -1,15 +1,11 @@
-# An order was dropped if the controller had just fallen silent
+# An order was dropped if the controller had just fallen silent (open)
 
 **Found by** an independent test of [the fix for orders during an election](order-dropped-in-election.md).
 
-**How it showed.** The controller was paused. A client sent a drain and left after a second. A successor took office, and the node was never drained. A client that stayed got a 503 after 10 s.
+**How it showed.** The controller was paused. A client sent a drain and left after a second. A successor took office, and the node was never drained. A client that stayed got a 503 after 10 s. 0.2.0 drops it too.
 
-**Cause.** No time-out was retried, since the order may still wait at that controller. But here only the call for a ticket had timed out, and no order had been sent.
+**Cause.** No time-out is retried, since the order may still wait at that controller. But here only the call for a ticket had timed out, and no order had been sent.
 
-**Fix.** If the call for a ticket fails and the layout by then names another controller, that one is asked. The order is dated as before, so it gives way to a later one.
+**A fix that was undone.** The successor was asked if the call for a ticket failed. An independent test then showed such a drain, 10 s late, undoing an acknowledged move to its node: a drain is dated only against orders for the same node, and a move against those for the same shard. That is worse than dropping an order that nobody acknowledged. A full fix must also date a move against its target's drains.
 
-**What remains.** An order that times out after it was sent is not repeated, nor one whose controller has no successor after 10 s. Neither has been acknowledged.
-
-**Cost.** None. Such an order still waits 10 s for the silent controller.
-
-**Test.** `OrdersTest.anOrderThatASilentControllerNeverHadGoesToItsSuccessorUnlessItIsOvertaken`.
+**Test.** `known-issues/order-dropped-by-silent-controller.py`.

@@ -162,13 +162,6 @@ final class AdminClient implements ClusterAdmin {
     private CompletableFuture<Ticket> draw(String controller) {
         return transport
                 .call(controller, Actions.TICKET, Actions.EMPTY, ORDER_TIMEOUT)
-                .thenApply(reply -> Ticket.readFrom(new Decoder(reply)))
-                .exceptionallyCompose(failure -> {
-                    // A controller that gave no ticket has not had the order, so its successor may be asked.
-                    String current = layout.get().controller();
-                    boolean replaced = !current.isEmpty() && !current.equals(controller);
-                    return CompletableFuture.failedFuture(
-                            replaced ? noController("[" + controller + "] has been replaced") : failure);
-                });
+                .thenApply(reply -> Ticket.readFrom(new Decoder(reply)));
     }
 }

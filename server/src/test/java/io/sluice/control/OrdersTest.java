@@ -259,20 +259,6 @@ class OrdersTest {
         assertThat(settledUnder(NEXT).nodes().get(TARGET).draining()).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anOrderThatASilentControllerNeverHadGoesToItsSuccessorUnlessItIsOvertaken(boolean overtaken) {
-        cluster.pause(OLD);
-        CompletableFuture<Void> left = drainAndLeave(true, 1);
-        cluster.elect(NEXT);
-        cluster.runFor(6_000);
-        if (overtaken) cluster.await(drain(false));
-        assertThat(left).isNotDone();
-        cluster.runUntil(left::isDone);
-        assertThat(left.isCompletedExceptionally()).isEqualTo(overtaken);
-        assertThat(cluster.layoutOf(NEXT).nodes().get(TARGET).draining()).isEqualTo(!overtaken);
-    }
-
     @Test
     void aSuccessorThatWasAwayForALaterOrderLetsNoneUndoIt() {
         CompletableFuture<Void> left = drainAndLeave(true, 8_000);
